@@ -1,0 +1,33 @@
+package io.faro.core;
+
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.Arrays;
+import java.util.List;
+
+/** An unresolved host and a TCP port. An IPv6 host includes its brackets. */
+public record Address(String host, int port) {
+  /** Parses {@code host:port}. */
+  public static Address parse(String text) {
+    String message = "expected host:port, got '" + text + "'";
+    try {
+      URI uri = new URI(null, text.strip(), null, null, null).parseServerAuthority();
+      if (uri.getHost() == null || uri.getPort() < 0 || uri.getPort() > 65_535) {
+        throw new IllegalArgumentException(message);
+      }
+      return new Address(uri.getHost(), uri.getPort());
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException(message, e);
+    }
+  }
+
+  /** Parses {@code host:port,host:port,...}. */
+  public static List<Address> parseList(String text) {
+    return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

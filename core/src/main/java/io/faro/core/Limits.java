@@ -1,0 +1,21 @@
+package io.faro.core;
+
+/** Size limits that clients and servers share. */
+public final class Limits {
+  /** The largest payload of one block. Writers fragment larger records. */
+  public static final int MAX_BLOCK_PAYLOAD_BYTES = 1 << 20;
+
+  /** The largest payload of one push, block headers included. */
+  public static final int MAX_PUSH_BYTES = 4 << 20;
+
+  /** The largest payload of one locate or fetch response, block headers included. */
+  public static final int MAX_FETCH_BYTES = 4 << 20;
+
+  /** The largest number of blocks in one fetch request. */
+  public static final int MAX_FETCH_BLOCKS = 32_768;
+
+  /** The largest partition count of one shuffle. Spark has the same limit. */
+  public static final int MAX_PARTITIONS = 1 << 24;
+
+  private Limits() {}
+}

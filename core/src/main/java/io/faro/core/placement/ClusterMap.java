@@ -1,0 +1,37 @@
+package io.faro.core.placement;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable snapshot of the cluster's membership. Removed servers are absent. */
+public final class ClusterMap {
+  public static final ClusterMap EMPTY = new ClusterMap(0, List.of());
+
+  private final long version;
+  private final List<Member> members;
+  private final Map<Integer, Member> membersById = new HashMap<>();
+
+  /** Creates a map whose {@code version} is greater than that of every earlier map. */
+  public ClusterMap(long version, Collection<Member> members) {
+    this.version = version;
+    this.members = members.stream().sorted(Comparator.comparingInt(Member::serverId)).toList();
+    members.forEach(member -> membersById.put(member.serverId(), member));
+  }
+
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns the members in ascending order of server id. */
+  public List<Member> getMembers() {
+    return members;
+  }
+
+  public @Nullable Member findMember(int serverId) {
+    return membersById.get(serverId);
+  }
+}
