@@ -1,0 +1,99 @@
+package io.faro.transport.auth;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.faro.core.config.ConfigurationException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.Base64;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/**
+ * A principal and its secret, which a {@link KeyRing} derives. The text form is {@code
+ * faro1.ROLE.APPLICATION_ID.KEY_ID.SECRET}.
+ */
+public final class Credential {
+  private static final Pattern FORMAT =
+      Pattern.compile(
+          "faro1\\.(cluster|admin|monitor|client|application)\\.(\\d{1,19})\\.([\\w-]{1,32})\\.([\\w-]{43})");
+
+  private final Principal principal;
+  private final String keyId;
+  private final byte[] secret;
+
+  Credential(Principal principal, String keyId, byte[] secret) {
+    this.principal = principal;
+    this.keyId = keyId;
+    this.secret = secret;
+  }
+
+  /** Parses the text form. The error message never contains {@code text}. */
+  public static Credential decode(String text) {
+    Matcher matcher = FORMAT.matcher(text.strip());
+    if (!matcher.matches()) {
+      throw new ConfigurationException("not a Faro credential: expected one line 'faro1.ROLE....'");
+    }
+    Role role = Role.valueOf(matcher.group(1).toUpperCase(Locale.ROOT));
+    return new Credential(
+        new Principal(role, Long.parseUnsignedLong(matcher.group(2))),
+        matcher.group(3),
+        Base64.getUrlDecoder().decode(matcher.group(4)));
+  }
+
+  /** Reads a file that holds the text form. */
+  public static Credential load(Path file) {
+    return SecretFiles.read(file, Credential::decode);
+  }
+
+  /** Returns the text form, which contains the secret. */
+  public String encode() {
+    return String.join(
+        ".",
+        "faro1",
+        principal.role().name().toLowerCase(Locale.ROOT),
+        Long.toUnsignedString(principal.applicationId()),
+        keyId,
+        Base64.getUrlEncoder().withoutPadding().encodeToString(secret));
+  }
+
+  public Principal getPrincipal() {
+    return principal;
+  }
+
+  public String getKeyId() {
+    return keyId;
+  }
+
+  /** Returns a proof of holding the secret, bound to {@code purpose} and {@code nonces}. */
+  public byte[] sign(String purpose, byte[]... nonces) {
+    return computeHmac(secret, purpose, nonces);
+  }
+
+  boolean hasSameSecret(Credential other) {
+    return MessageDigest.isEqual(secret, other.secret);
+  }
+
+  static byte[] computeHmac(byte[] key, String label, byte[]... parts) {
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(key, "HmacSHA256"));
+      mac.update(label.getBytes(UTF_8));
+      for (byte[] part : parts) {
+        mac.update(part);
+      }
+      return mac.doFinal();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("HmacSHA256 is unavailable", e);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return principal + " with key " + keyId;
+  }
+}

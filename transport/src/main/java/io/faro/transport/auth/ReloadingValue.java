@@ -1,0 +1,83 @@
+package io.faro.transport.auth;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A value that is loaded from files and follows their changes, so that keys and certificates rotate
+ * without a restart. A call of {@link #get} starts a background check at most once a second, and
+ * never blocks on the disk. While the files are invalid, the last valid value stays in use.
+ */
+public final class ReloadingValue<T> implements Supplier<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(ReloadingValue.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private final List<Path> files;
+  private final Supplier<T> loader;
+  private final AtomicBoolean checking = new AtomicBoolean();
+  private volatile long lastCheckNanos = System.nanoTime();
+  private volatile List<ByteBuffer> contents;
+  private volatile T value;
+
+  /** Loads the value, and throws what {@code loader} throws. */
+  public ReloadingValue(List<Path> files, Supplier<T> loader) {
+    this.files = files;
+    this.loader = loader;
+    this.contents = readContents(files);
+    this.value = loader.get();
+  }
+
+  /** Follows one file, as in {@code ReloadingValue.of(file, KeyRing::load)}. */
+  public static <T> ReloadingValue<T> of(Path file, Function<Path, T> loader) {
+    return new ReloadingValue<>(List.of(file), () -> loader.apply(file));
+  }
+
+  @Override
+  public T get() {
+    if (System.nanoTime() - lastCheckNanos > CHECK_INTERVAL.toNanos()
+        && checking.compareAndSet(false, true)) {
+      CompletableFuture.runAsync(this::reloadIfChanged);
+    }
+    return value;
+  }
+
+  private void reloadIfChanged() {
+    try {
+      List<ByteBuffer> currentContents = readContents(files);
+      if (!currentContents.equals(contents)) {
+        contents = currentContents;
+        value = loader.get();
+        LOG.info("Reloaded {}", files);
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Keeping the previous content of {}: {}", files, e.getMessage());
+    } finally {
+      lastCheckNanos = System.nanoTime();
+      checking.set(false);
+    }
+  }
+
+  /** Returns an empty list if a file is unreadable; the loader then reports the cause. */
+  private static List<ByteBuffer> readContents(List<Path> files) {
+    List<ByteBuffer> fileContents = new ArrayList<>();
+    try {
+      for (Path file : files) {
+        fileContents.add(ByteBuffer.wrap(Files.readAllBytes(file)));
+      }
+      return fileContents;
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.faro.transport.http;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * A read-only HTTP resource.
+ *
+ * @param authenticated whether a request needs a monitor or admin credential
+ * @param handler runs on an I/O thread and must not block
+ */
+public record HttpRoute(
+    String path, boolean authenticated, Supplier<CompletableFuture<Response>> handler) {
+  /** A response with a text body. */
+  public record Response(int status, String contentType, String body) {
+    public static Response ofText(int status, String body) {
+      return new Response(status, "text/plain; charset=utf-8", body);
+    }
+  }
+}

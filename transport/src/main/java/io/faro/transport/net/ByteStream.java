@@ -1,0 +1,21 @@
+package io.faro.transport.net;
+
+import io.faro.core.runtime.EventLoop;
+import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+
+/** One end of a TCP connection. {@link #write} and {@link #close} must run on its loop. */
+public interface ByteStream {
+  EventLoop getLoop();
+
+  String getRemoteAddress();
+
+  /**
+   * Sends and releases {@code buffers}. The future completes normally once they are released,
+   * whether or not they were sent.
+   */
+  CompletableFuture<Void> write(ByteBuf... buffers);
+
+  /** Closes the stream, and drops the writes that the kernel has not accepted. */
+  void close();
+}

@@ -1,0 +1,152 @@
+package io.faro.transport.net;
+
+import io.faro.core.Address;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** TCP through Netty, with epoll where it is available. Its threads are daemons. */
+public final class NettyNetwork implements Network {
+  private static final int RESOLVER_THREAD_COUNT = 4;
+  private static final int ACCEPT_BACKLOG = 16_384;
+
+  private final Tls tls;
+  private final EventLoopGroup group;
+  private final ByteBufAllocator allocator = PooledByteBufAllocator.DEFAULT;
+
+  /** Name lookups block, so they must not run on an I/O thread. */
+  private final ExecutorService resolver =
+      Executors.newFixedThreadPool(
+          RESOLVER_THREAD_COUNT, new DefaultThreadFactory("faro-resolver", true));
+
+  /** Creates a network whose {@code threadCount} I/O threads start on demand. */
+  public NettyNetwork(int threadCount, Tls tls) {
+    this.tls = tls;
+    this.group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            new DefaultThreadFactory("faro-io", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    if (tls.isEnabled()) {
+      group.scheduleWithFixedDelay(tls::refresh, 1, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  @Override
+  public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
+    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    channel.config().setAllocator(allocator);
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    group
+        .register(channel)
+        .addListener(
+            registration -> {
+              NettyStream stream = new NettyStream(channel, address::toString);
+              tls.addClientHandler(channel, address);
+              stream.attach(handlerFactory, !tls.isEnabled());
+              resolver.execute(() -> resolveAndConnect(address, channel, stream));
+            });
+  }
+
+  private static void resolveAndConnect(Address address, Channel channel, NettyStream stream) {
+    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
+    stream.execute(
+        () -> {
+          if (socketAddress.isUnresolved()) {
+            stream.fail(new UnknownHostException("unknown host " + address.host()));
+            return;
+          }
+          channel
+              .connect(socketAddress)
+              .addListener(
+                  connection -> {
+                    if (!connection.isSuccess()) {
+                      stream.fail(connection.cause());
+                    }
+                  });
+        });
+  }
+
+  @Override
+  public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
+      throws IOException {
+    return bind(
+        address,
+        channel ->
+            new NettyStream(channel, () -> String.valueOf(channel.remoteAddress()))
+                .attach(handlerFactory, !tls.isEnabled()));
+  }
+
+  /** Accepts connections, and lets {@code initializer} add handlers after the TLS handler. */
+  public Listener bind(Address address, Consumer<Channel> initializer) throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
+            .childOption(ChannelOption.ALLOCATOR, allocator)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    tls.addServerHandler(channel);
+                    initializer.accept(channel);
+                  }
+                })
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on " + address + ": " + binding.cause(), binding.cause());
+    }
+    int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    return new Listener() {
+      @Override
+      public Address getAddress() {
+        return new Address(address.host(), port);
+      }
+
+      @Override
+      public void close() {
+        binding.channel().close();
+      }
+    };
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return allocator;
+  }
+
+  /** Must not run on an I/O thread, because it waits up to a second for them to stop. */
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
+    resolver.shutdown();
+  }
+}

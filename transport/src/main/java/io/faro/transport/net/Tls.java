@@ -1,0 +1,106 @@
+package io.faro.transport.net;
+
+import io.faro.core.Address;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import io.faro.transport.auth.ReloadingValue;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The TLS contexts of a process. The connecting side verifies the listener's certificate and host
+ * name; the listener authenticates it by its credential.
+ */
+public final class Tls {
+  public static final Tls DISABLED = new Tls(null, null);
+
+  private final @Nullable Supplier<SslContext> clientContext;
+  private final @Nullable Supplier<SslContext> serverContext;
+
+  private Tls(
+      @Nullable Supplier<SslContext> clientContext, @Nullable Supplier<SslContext> serverContext) {
+    this.clientContext = clientContext;
+    this.serverContext = serverContext;
+  }
+
+  /** Returns the contexts of a process that only connects; disabled without a trust file. */
+  public static Tls forClient(Optional<Path> trustFile) {
+    return trustFile.map(file -> new Tls(loadClientContext(file), null)).orElse(DISABLED);
+  }
+
+  /** Returns the contexts of a server or coordinator, which sets all TLS options or none. */
+  public static Tls forNode(Configuration configuration) {
+    if (TlsOptions.ALL.stream().allMatch(option -> configuration.find(option).isEmpty())) {
+      return DISABLED;
+    }
+    Path certificateFile = configuration.get(TlsOptions.CERTIFICATE_FILE);
+    Path keyFile = configuration.get(TlsOptions.KEY_FILE);
+    return new Tls(
+        loadClientContext(configuration.get(TlsOptions.TRUST_FILE)),
+        loadContext(
+            List.of(certificateFile, keyFile),
+            () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())));
+  }
+
+  /** Returns whether connections use TLS. */
+  public boolean isEnabled() {
+    return clientContext != null;
+  }
+
+  void addClientHandler(Channel channel, Address peer) {
+    if (clientContext != null) {
+      channel
+          .pipeline()
+          .addLast(clientContext.get().newHandler(channel.alloc(), peer.host(), peer.port()));
+    }
+  }
+
+  void addServerHandler(Channel channel) {
+    if (serverContext != null) {
+      channel.pipeline().addLast(serverContext.get().newHandler(channel.alloc()));
+    }
+  }
+
+  /** Starts the check for changed files, which would otherwise wait for the next connection. */
+  void refresh() {
+    if (clientContext != null) {
+      var unused = clientContext.get();
+    }
+    if (serverContext != null) {
+      var unused = serverContext.get();
+    }
+  }
+
+  private static Supplier<SslContext> loadClientContext(Path trustFile) {
+    return loadContext(
+        List.of(trustFile),
+        () ->
+            SslContextBuilder.forClient()
+                .trustManager(trustFile.toFile())
+                .endpointIdentificationAlgorithm("HTTPS"));
+  }
+
+  private static Supplier<SslContext> loadContext(
+      List<Path> files, Supplier<SslContextBuilder> builder) {
+    return new ReloadingValue<>(
+        files,
+        () -> {
+          try {
+            return builder
+                .get()
+                .protocols("TLSv1.3")
+                .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+                .build();
+          } catch (SSLException | IllegalArgumentException e) {
+            throw new ConfigurationException("cannot load " + files + ": " + e.getMessage(), e);
+          }
+        });
+  }
+}

@@ -1,0 +1,65 @@
+package io.faro.transport.rpc;
+
+import io.faro.core.Address;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.proto.ErrorCode;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps at most one connection to each address, and closes idle ones. Thread-safe. */
+public final class ConnectionPool implements AutoCloseable {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(1);
+
+  private final RpcClient client;
+  private final Notification.Listener listener;
+  private final Map<Address, CompletableFuture<RpcConnection>> connections = new LinkedHashMap<>();
+  private final EventLoop.Timer idleTimer;
+  private boolean closed;
+
+  /** Creates a pool whose idle timer runs on {@code loop}. */
+  public ConnectionPool(RpcClient client, EventLoop loop, Notification.Listener listener) {
+    this.client = client;
+    this.listener = listener;
+    this.idleTimer = loop.scheduleRepeating(IDLE_TIMEOUT, this::closeIdleConnections);
+  }
+
+  /** Returns the open or opening connection to {@code address}, or starts one. */
+  public synchronized CompletableFuture<RpcConnection> getConnection(Address address) {
+    if (closed) {
+      return CompletableFuture.failedFuture(
+          new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the client is closed"));
+    }
+    CompletableFuture<RpcConnection> connection = connections.get(address);
+    if (connection == null || hasEnded(connection)) {
+      connection = client.connect(address, listener);
+      connections.put(address, connection);
+    }
+    return connection;
+  }
+
+  @Override
+  public void close() {
+    idleTimer.cancel();
+    synchronized (this) {
+      closed = true;
+    }
+    listConnections().forEach(connection -> connection.thenAccept(RpcConnection::close));
+  }
+
+  private void closeIdleConnections() {
+    listConnections().forEach(future -> future.thenAccept(c -> c.closeIfIdle(IDLE_TIMEOUT)));
+  }
+
+  private synchronized List<CompletableFuture<RpcConnection>> listConnections() {
+    connections.values().removeIf(ConnectionPool::hasEnded);
+    return List.copyOf(connections.values());
+  }
+
+  private static boolean hasEnded(CompletableFuture<RpcConnection> connection) {
+    return connection.isDone()
+        && (connection.isCompletedExceptionally() || !connection.join().isOpen());
+  }
+}

@@ -1,0 +1,62 @@
+package io.faro.transport.rpc;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The part of a frame that precedes its payload. Numbers are big-endian.
+ *
+ * <pre>
+ *  0  int16  magic "FR"
+ *  2  int8   wire format version
+ *  3  int8   kind
+ *  4  int16  method or notification id
+ *  6  int32  request id
+ * 10  int32  header length
+ * 14  int32  payload length
+ * 18  int32  CRC32C of bytes 0 to 17 and the header
+ * 22  header: one Protobuf message
+ *     payload: blocks, which have their own checksums
+ * </pre>
+ */
+@SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would be waste.
+record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLength) {
+  static final int HANDSHAKE = 1;
+  static final int REQUEST = 2;
+  static final int RESPONSE = 3;
+  static final int ERROR = 4;
+  static final int NOTIFICATION = 5;
+  static final int KEEPALIVE = 6;
+
+  static final short MAGIC = 0x4652;
+  static final byte VERSION = 1;
+  static final int CHECKSUM_OFFSET = 18;
+  static final int PREFIX_BYTES = 22;
+
+  static final int MAX_HANDSHAKE_HEADER_BYTES = 1 << 10;
+  static final int MAX_CLIENT_HEADER_BYTES = 4 << 20;
+  static final int MAX_HEADER_BYTES = 64 << 20;
+
+  /** Creates a frame without a payload. */
+  static Frame of(int kind, int methodId, int requestId, MessageLite header) {
+    return new Frame(kind, methodId, requestId, header.toByteArray(), 0);
+  }
+
+  ByteBuf encode() {
+    ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
+    prefix.putShort(MAGIC).put(VERSION).put((byte) kind).putShort((short) methodId);
+    prefix.putInt(requestId).putInt(header.length).putInt(payloadLength);
+    prefix.putInt(computeChecksum(prefix.array(), header));
+    return Unpooled.wrappedBuffer(prefix.array(), header);
+  }
+
+  static int computeChecksum(byte[] prefix, byte[] header) {
+    CRC32C crc = new CRC32C();
+    crc.update(prefix, 0, CHECKSUM_OFFSET);
+    crc.update(header);
+    return (int) crc.getValue();
+  }
+}

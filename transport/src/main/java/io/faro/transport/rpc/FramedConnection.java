@@ -1,0 +1,166 @@
+package io.faro.transport.rpc;
+
+import com.google.protobuf.ByteString;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.StreamHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Framing and failure detection for either end of a connection. Confined to the stream's loop.
+ *
+ * <p>While an end is busy, it sends keepalives and closes the connection if the peer stays silent.
+ * An idle connection has no traffic. Silence is counted in timer ticks, so a pause of this process
+ * is not attributed to the peer.
+ */
+final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+  static final int NONCE_BYTES = 16;
+  static final String HELLO_PURPOSE = "hello";
+  static final String WELCOME_PURPOSE = "welcome";
+
+  private static final int MAX_TICKS_PER_FRAME = 240;
+  private static final Frame KEEPALIVE = new Frame(Frame.KEEPALIVE, 0, 0, new byte[0], 0);
+
+  /** The protocol of one end. */
+  interface Endpoint extends FrameDecoder.Listener {
+    /** Returns whether a handshake or a request is in progress. */
+    boolean isBusy();
+
+    /** Called every {@link #TICK_INTERVAL} while the connection is busy. */
+    void onTick();
+
+    /** Called once. */
+    void onClosed(String reason);
+  }
+
+  private final ByteStream stream;
+  private final Endpoint endpoint;
+  private final FrameDecoder decoder;
+  private final Duration silenceTimeout;
+  private EventLoop.@Nullable Timer tickTimer;
+  private boolean sentSinceTick;
+  private boolean receivedAnyBytes;
+  private int silentTickCount;
+  private int partialFrameTickCount;
+  private boolean closed;
+
+  FramedConnection(
+      ByteStream stream, ByteBufAllocator allocator, Duration silenceTimeout, Endpoint endpoint) {
+    this.stream = stream;
+    this.endpoint = endpoint;
+    this.silenceTimeout = silenceTimeout;
+    this.decoder = new FrameDecoder(allocator, this);
+  }
+
+  static ByteString newNonce(Platform platform) {
+    byte[] nonce = new byte[NONCE_BYTES];
+    platform.getRandom().nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
+  }
+
+  CompletableFuture<Void> send(Frame frame) {
+    return send(frame, Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Sends {@code frame} and {@code payload}; the future completes once the payload is released. */
+  CompletableFuture<Void> send(Frame frame, ByteBuf payload) {
+    sentSinceTick = true;
+    if (!closed && payload.isReadable()) {
+      return stream.write(frame.encode(), payload);
+    }
+    payload.release();
+    return closed ? CompletableFuture.completedFuture(null) : stream.write(frame.encode());
+  }
+
+  /** Starts failure detection, if it is not running. It stops when the connection is idle. */
+  void startTicking() {
+    if (tickTimer == null && !closed) {
+      silentTickCount = 0;
+      tickTimer = stream.getLoop().scheduleRepeating(TICK_INTERVAL, this::onTick);
+    }
+  }
+
+  void close(String reason) {
+    if (!closed) {
+      closed = true;
+      stopTicking();
+      stream.close();
+      endpoint.onClosed(reason);
+      decoder.close();
+    }
+  }
+
+  @Override
+  public void onBytes(ByteBuf bytes) {
+    silentTickCount = 0;
+    receivedAnyBytes = true;
+    try {
+      decoder.decode(bytes);
+    } catch (IOException e) {
+      close("protocol error: " + e.getMessage());
+    }
+    if (isBusy()) {
+      startTicking();
+    }
+  }
+
+  @Override
+  public @Nullable ByteBuf acquireReadBuffer() {
+    return decoder.acquireReadBuffer();
+  }
+
+  @Override
+  public void onClosed(String reason) {
+    close(reason);
+  }
+
+  @Override
+  public int getMaxHeaderBytes() {
+    return endpoint.getMaxHeaderBytes();
+  }
+
+  @Override
+  public @Nullable PayloadReceiver onFrame(Frame frame) throws IOException {
+    partialFrameTickCount = 0;
+    return frame.kind() == Frame.KEEPALIVE ? null : endpoint.onFrame(frame);
+  }
+
+  private boolean isBusy() {
+    return endpoint.isBusy() || decoder.hasPartialFrame();
+  }
+
+  private void onTick() {
+    if (!isBusy()) {
+      stopTicking();
+    } else if (TICK_INTERVAL.multipliedBy(++silentTickCount).compareTo(silenceTimeout) >= 0) {
+      close(
+          "the peer was silent for "
+              + silenceTimeout.toMillis()
+              + " ms"
+              + (receivedAnyBytes ? "" : "; it is unreachable, or only one side uses TLS"));
+    } else if (decoder.hasPartialFrame() && ++partialFrameTickCount > MAX_TICKS_PER_FRAME) {
+      close("one frame took over " + TICK_INTERVAL.toMillis() * MAX_TICKS_PER_FRAME + " ms");
+    } else {
+      if (!sentSinceTick && receivedAnyBytes) {
+        send(KEEPALIVE);
+      }
+      sentSinceTick = false;
+      endpoint.onTick();
+    }
+  }
+
+  private void stopTicking() {
+    if (tickTimer != null) {
+      tickTimer.cancel();
+      tickTimer = null;
+    }
+  }
+}

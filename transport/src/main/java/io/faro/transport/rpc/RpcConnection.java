@@ -1,0 +1,297 @@
+package io.faro.transport.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.MessageLite;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.auth.Credential;
+import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.StreamHandler;
+import io.faro.transport.proto.Challenge;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Hello;
+import io.faro.transport.proto.RpcError;
+import io.faro.transport.proto.Welcome;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connecting end of an authenticated connection. Thread-safe.
+ *
+ * <p>Requests are sent in call order. Each future completes exactly once, on the I/O thread, and
+ * fails only with an {@link RpcException}. When the connection ends, its close future completes
+ * before its pending calls fail.
+ */
+public final class RpcConnection {
+  /** A listener that sends nothing for this long during a request is dead, paused or cut off. */
+  public static final Duration SILENCE_TIMEOUT = Duration.ofMillis(2500);
+
+  private final Platform platform;
+  private final ByteStream stream;
+  private final Credential credential;
+  private final Notification.Listener listener;
+  private final CompletableFuture<RpcConnection> opened;
+  private final CompletableFuture<RpcException> closed = new CompletableFuture<>();
+  private final FramedConnection connection;
+  private final Map<Integer, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+  private int nextRequestId = 1;
+  private byte @Nullable [] expectedProof;
+  private volatile Welcome welcome = Welcome.getDefaultInstance();
+  private volatile long lastUseNanos;
+
+  RpcConnection(
+      RpcClient client,
+      ByteStream stream,
+      Credential credential,
+      Notification.Listener listener,
+      CompletableFuture<RpcConnection> opened) {
+    this.platform = client.platform();
+    this.stream = stream;
+    this.credential = credential;
+    this.listener = listener;
+    this.opened = opened;
+    this.lastUseNanos = platform.getNanoTime();
+    this.connection =
+        new FramedConnection(
+            stream, client.network().getAllocator(), SILENCE_TIMEOUT, new Endpoint());
+  }
+
+  StreamHandler start() {
+    connection.startTicking();
+    return connection;
+  }
+
+  /** Returns the id that the peer announced; 0 for a coordinator or an unregistered server. */
+  public int getServerId() {
+    return welcome.getServerId();
+  }
+
+  public long getIncarnation() {
+    return welcome.getIncarnation();
+  }
+
+  public boolean isOpen() {
+    return !closed.isDone();
+  }
+
+  /** Returns a future that completes normally, with the cause, when the connection ends. */
+  public CompletableFuture<RpcException> getCloseFuture() {
+    return closed;
+  }
+
+  /** Calls a method that has no payload in either direction. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      Method<Q, R> method, Q request, Duration timeout) {
+    return call(method, request, Unpooled.EMPTY_BUFFER, timeout)
+        .thenApply(
+            reply -> {
+              reply.payload().release();
+              return reply.response();
+            });
+  }
+
+  /**
+   * Calls a method, and takes ownership of {@code payload}, which may be composite or empty. The
+   * timeout has a resolution of 250 ms.
+   */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
+      Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
+    PendingCall<R> call = new PendingCall<>(method, timeout, platform.getNanoTime());
+    byte[] header = request.toByteArray();
+    if (isOpen()) {
+      stream.getLoop().execute(() -> send(call, header, payload));
+    } else {
+      payload.release();
+      call.result.completeExceptionally(closed.join());
+    }
+    return call.result;
+  }
+
+  public void close() {
+    stream.getLoop().execute(() -> connection.close("closed locally"));
+  }
+
+  /** Closes the connection if no call was in progress during the last {@code idleTime}. */
+  public void closeIfIdle(Duration idleTime) {
+    stream
+        .getLoop()
+        .execute(
+            () -> {
+              if (pendingCalls.isEmpty()
+                  && platform.getNanoTime() - lastUseNanos >= idleTime.toNanos()) {
+                connection.close("closed while idle");
+              }
+            });
+  }
+
+  private void send(PendingCall<?> call, byte[] header, ByteBuf payload) {
+    if (!isOpen()) {
+      payload.release();
+      call.result.completeExceptionally(closed.join());
+      return;
+    }
+    int requestId = nextRequestId++;
+    pendingCalls.put(requestId, call);
+    connection.startTicking();
+    connection.send(
+        new Frame(Frame.REQUEST, call.method.id(), requestId, header, payload.readableBytes()),
+        payload);
+  }
+
+  private void answerChallenge(Challenge challenge) {
+    ByteString nonce = FramedConnection.newNonce(platform);
+    byte[][] nonces = {challenge.getNonce().toByteArray(), nonce.toByteArray()};
+    expectedProof = credential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
+    Hello hello =
+        Hello.newBuilder()
+            .setRole(credential.getPrincipal().role().name())
+            .setApplicationId(credential.getPrincipal().applicationId())
+            .setKeyId(credential.getKeyId())
+            .setNonce(nonce)
+            .setProof(ByteString.copyFrom(credential.sign(FramedConnection.HELLO_PURPOSE, nonces)))
+            .build();
+    connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, hello));
+  }
+
+  private void onHandshakeFrame(Frame frame) throws IOException {
+    if (frame.kind() == Frame.ERROR) {
+      RpcError error = RpcError.parseFrom(frame.header());
+      failHandshake(error.getCode(), error.getMessage());
+    } else if (frame.kind() != Frame.HANDSHAKE) {
+      throw new ProtocolException("frame kind " + frame.kind() + " before authentication");
+    } else if (expectedProof == null) {
+      answerChallenge(Challenge.parseFrom(frame.header()));
+    } else {
+      welcome = Welcome.parseFrom(frame.header());
+      if (!MessageDigest.isEqual(expectedProof, welcome.getProof().toByteArray())) {
+        failHandshake(ErrorCode.ERROR_CODE_UNAUTHENTICATED, "the peer lacks the cluster key");
+      } else if (!opened.complete(this)) {
+        connection.close("the caller cancelled the connection");
+      }
+    }
+  }
+
+  private void failHandshake(ErrorCode code, String message) {
+    opened.completeExceptionally(new RpcException(code, describe(message)));
+    connection.close(message);
+  }
+
+  private String describe(String problem) {
+    return "connection to " + stream.getRemoteAddress() + ": " + problem;
+  }
+
+  private @Nullable PayloadReceiver onAnswer(Frame frame) throws IOException {
+    PendingCall<?> call = pendingCalls.get(frame.requestId());
+    if (call == null) {
+      return null;
+    }
+    if (frame.kind() == Frame.RESPONSE) {
+      return newReceiver(frame, call);
+    }
+    RpcException failure = new RpcException(RpcError.parseFrom(frame.header()));
+    removeCall(frame.requestId());
+    call.result.completeExceptionally(failure);
+    return null;
+  }
+
+  private <R extends MessageLite> PayloadReceiver newReceiver(Frame frame, PendingCall<R> call)
+      throws InvalidProtocolBufferException {
+    R response = call.method.responseParser().get().parseFrom(frame.header());
+    return new PayloadReceiver() {
+      @Override
+      public void onPayload(ByteBuf payload) {
+        removeCall(frame.requestId());
+        if (!call.result.complete(new Reply<>(response, payload))) {
+          payload.release();
+        }
+      }
+
+      @Override
+      public void onAborted() {
+        // Endpoint.onClosed fails the call.
+      }
+    };
+  }
+
+  private void removeCall(int requestId) {
+    pendingCalls.remove(requestId);
+    lastUseNanos = platform.getNanoTime();
+  }
+
+  private static final class PendingCall<R extends MessageLite> {
+    final Method<?, R> method;
+    final Duration timeout;
+    final long startNanos;
+    final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
+
+    PendingCall(Method<?, R> method, Duration timeout, long startNanos) {
+      this.method = method;
+      this.timeout = timeout;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final class Endpoint implements FramedConnection.Endpoint {
+    @Override
+    public int getMaxHeaderBytes() {
+      return opened.isDone() ? Frame.MAX_HEADER_BYTES : Frame.MAX_HANDSHAKE_HEADER_BYTES;
+    }
+
+    @Override
+    public @Nullable PayloadReceiver onFrame(Frame frame) throws IOException {
+      if (!opened.isDone()) {
+        onHandshakeFrame(frame);
+      } else if (frame.kind() == Frame.NOTIFICATION) {
+        listener.onNotification(frame.methodId(), frame.header());
+      } else if (frame.kind() == Frame.RESPONSE || frame.kind() == Frame.ERROR) {
+        return onAnswer(frame);
+      } else {
+        throw new ProtocolException("unexpected frame kind " + frame.kind());
+      }
+      return null;
+    }
+
+    @Override
+    public boolean isBusy() {
+      return !opened.isDone() || !pendingCalls.isEmpty();
+    }
+
+    @Override
+    public void onTick() {
+      long nowNanos = platform.getNanoTime();
+      List<Integer> expiredIds =
+          pendingCalls.entrySet().stream()
+              .filter(e -> nowNanos - e.getValue().startNanos >= e.getValue().timeout.toNanos())
+              .map(Map.Entry::getKey)
+              .toList();
+      for (int requestId : expiredIds) {
+        PendingCall<?> call = pendingCalls.remove(requestId);
+        if (call != null) {
+          String problem = call.method.name() + " took over " + call.timeout.toMillis() + " ms";
+          call.result.completeExceptionally(
+              new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, describe(problem)));
+        }
+      }
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      RpcException cause =
+          new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, describe(reason));
+      closed.complete(cause);
+      opened.completeExceptionally(cause);
+      List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());
+      pendingCalls.clear();
+      calls.forEach(call -> call.result.completeExceptionally(cause));
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.faro.transport.rpc;
+
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.RpcError;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** The failure of a request, reported by the peer or by the connection. It has no stack trace. */
+public final class RpcException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private final RpcError error;
+
+  public RpcException(ErrorCode code, String message) {
+    this(RpcError.newBuilder().setCode(code).setMessage(message).build());
+  }
+
+  public RpcException(RpcError error) {
+    super(error.getMessage(), null, false, false);
+    this.error = error;
+  }
+
+  /**
+   * Converts any failure of a handler or future. An {@link IllegalArgumentException} becomes {@code
+   * INVALID_ARGUMENT}, and other types become {@code INTERNAL}.
+   */
+  public static RpcException from(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
+        && cause != null) {
+      return from(cause);
+    }
+    if (failure instanceof RpcException rpcException) {
+      return rpcException;
+    }
+    return failure instanceof IllegalArgumentException && failure.getMessage() != null
+        ? new RpcException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, failure.getMessage())
+        : new RpcException(ErrorCode.ERROR_CODE_INTERNAL, failure.toString());
+  }
+
+  public ErrorCode getCode() {
+    return error.getCode();
+  }
+
+  public RpcError getError() {
+    return error;
+  }
+}

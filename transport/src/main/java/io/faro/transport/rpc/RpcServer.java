@@ -1,0 +1,151 @@
+package io.faro.transport.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.faro.core.Address;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.Network;
+import io.faro.transport.net.StreamHandler;
+import io.faro.transport.proto.Welcome;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts and authenticates connections, and serves an {@link RpcService} on them. Thread-safe. */
+public final class RpcServer implements AutoCloseable {
+  private static final int MAX_SESSIONS = 200_000;
+  private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(1);
+
+  private final Platform platform;
+  private final Network network;
+  private final Supplier<KeyRing> keyRing;
+  private final RpcService service;
+  private final Map<Long, Session> sessionsById = new ConcurrentHashMap<>();
+  private final AtomicLong lastSessionId = new AtomicLong();
+  private final AtomicLong refusedCredentialCount = new AtomicLong();
+  private volatile Welcome identity = Welcome.getDefaultInstance();
+  private volatile Network.@Nullable Listener listener;
+  private volatile EventLoop.@Nullable Timer expiryTimer;
+  private volatile boolean stopping;
+
+  public RpcServer(
+      Platform platform, Network network, Supplier<KeyRing> keyRing, RpcService service) {
+    this.platform = platform;
+    this.network = network;
+    this.keyRing = keyRing;
+    this.service = service;
+  }
+
+  /** Starts listening, and returns the bound address. */
+  public Address listen(Address address) throws IOException {
+    listener = network.listen(address, this::accept);
+    expiryTimer =
+        platform
+            .newEventLoop("session-expiry")
+            .scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::closeExpiredSessions);
+    return Objects.requireNonNull(listener).getAddress();
+  }
+
+  /** Sets what later handshakes announce. Existing connections that saw another id are closed. */
+  public void setIdentity(int serverId, long incarnation) {
+    boolean changed = serverId != identity.getServerId();
+    identity = Welcome.newBuilder().setServerId(serverId).setIncarnation(incarnation).build();
+    if (changed) {
+      sessionsById.values().forEach(Session::closeWhenAnswered);
+    }
+  }
+
+  /** Sends a notification on every authenticated connection. */
+  public <M extends MessageLite> void broadcast(Notification<M> notification, M message) {
+    sessionsById.values().forEach(session -> session.sendNotification(notification, message));
+  }
+
+  public int getSessionCount() {
+    return sessionsById.size();
+  }
+
+  public long getRefusedCredentialCount() {
+    return refusedCredentialCount.get();
+  }
+
+  /**
+   * Stops accepting, and closes each connection once its requests are answered. The future
+   * completes when all are closed; the caller bounds the wait and then calls {@link #close}.
+   */
+  public CompletableFuture<Void> stopGracefully() {
+    stopListening();
+    sessionsById.values().forEach(Session::closeWhenAnswered);
+    return CompletableFuture.allOf(
+        sessionsById.values().stream()
+            .map(Session::getCloseFuture)
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Stops accepting, and closes every connection at once. */
+  @Override
+  public void close() {
+    stopListening();
+    sessionsById.values().forEach(Session::close);
+  }
+
+  Platform getPlatform() {
+    return platform;
+  }
+
+  ByteBufAllocator getAllocator() {
+    return network.getAllocator();
+  }
+
+  KeyRing getKeyRing() {
+    return keyRing.get();
+  }
+
+  RpcService getService() {
+    return service;
+  }
+
+  Welcome newWelcome(byte[] proof) {
+    return identity.toBuilder().setProof(ByteString.copyFrom(proof)).build();
+  }
+
+  void countRefusedCredential() {
+    refusedCredentialCount.incrementAndGet();
+  }
+
+  private StreamHandler accept(ByteStream stream) {
+    Session session = new Session(this, lastSessionId.incrementAndGet(), stream);
+    sessionsById.put(session.getId(), session);
+    session.getCloseFuture().thenRun(() -> sessionsById.remove(session.getId()));
+    if (stopping || sessionsById.size() > MAX_SESSIONS) {
+      session.close();
+    }
+    return session.start();
+  }
+
+  private void closeExpiredSessions() {
+    // A reloading key ring checks its file only when it is asked for.
+    var unused = keyRing.get();
+    long nowNanos = platform.getNanoTime();
+    sessionsById.values().forEach(session -> session.closeIfExpired(nowNanos));
+  }
+
+  private void stopListening() {
+    stopping = true;
+    if (listener != null) {
+      listener.close();
+    }
+    if (expiryTimer != null) {
+      expiryTimer.cancel();
+    }
+  }
+}

@@ -1,0 +1,245 @@
+package io.faro.transport.rpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.auth.Credential;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.StreamHandler;
+import io.faro.transport.proto.Challenge;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Hello;
+import io.faro.transport.proto.RpcError;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.net.ProtocolException;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The listening end of a connection. Thread-safe. */
+public final class Session {
+  private static final Logger LOG = LoggerFactory.getLogger(Session.class);
+
+  /** A silent client may hold reserved memory that other clients wait for. */
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(4);
+
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  private static final int MAX_PENDING_CALLS = 65_536;
+
+  private final RpcServer server;
+  private final long id;
+  private final ByteStream stream;
+  private final FramedConnection connection;
+  private final ByteString challengeNonce;
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private volatile @Nullable Credential credential;
+  private volatile long lastUseNanos;
+  private EventLoop.@Nullable Timer handshakeTimer;
+  private int pendingCallCount;
+  private boolean closeWhenAnswered;
+
+  Session(RpcServer server, long id, ByteStream stream) {
+    this.server = server;
+    this.id = id;
+    this.stream = stream;
+    this.challengeNonce = FramedConnection.newNonce(server.getPlatform());
+    this.lastUseNanos = server.getPlatform().getNanoTime();
+    this.connection =
+        new FramedConnection(stream, server.getAllocator(), SILENCE_TIMEOUT, new Endpoint());
+  }
+
+  /** Returns an id that is unique in this listener. */
+  public long getId() {
+    return id;
+  }
+
+  public Principal getPrincipal() {
+    return Objects.requireNonNull(credential).getPrincipal();
+  }
+
+  public String getRemoteAddress() {
+    return stream.getRemoteAddress();
+  }
+
+  public boolean isOpen() {
+    return !closed.isDone();
+  }
+
+  public CompletableFuture<Void> getCloseFuture() {
+    return closed;
+  }
+
+  /** Sends a notification, in order with the answers that the calling thread gives. */
+  public <M extends MessageLite> void sendNotification(Notification<M> notification, M message) {
+    Frame frame = Frame.of(Frame.NOTIFICATION, notification.id(), 0, message);
+    stream
+        .getLoop()
+        .execute(
+            () -> {
+              if (credential != null) {
+                connection.send(frame);
+              }
+            });
+  }
+
+  /** Closes the connection at once. */
+  public void close() {
+    stream.getLoop().execute(() -> connection.close("closed locally"));
+  }
+
+  /** Closes the connection as soon as it has no unanswered request. */
+  void closeWhenAnswered() {
+    stream
+        .getLoop()
+        .execute(
+            () -> {
+              closeWhenAnswered = true;
+              closeIfAnswered();
+            });
+  }
+
+  /** Closes the connection if its key was removed, or if it has been idle for too long. */
+  void closeIfExpired(long nowNanos) {
+    Credential currentCredential = credential;
+    if (currentCredential != null && !server.getKeyRing().hasKey(currentCredential.getKeyId())) {
+      close();
+    } else if (nowNanos - lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+      closeWhenAnswered();
+    }
+  }
+
+  StreamHandler start() {
+    EventLoop loop = stream.getLoop();
+    handshakeTimer = loop.schedule(HANDSHAKE_TIMEOUT, () -> connection.close("handshake timeout"));
+    Challenge challenge = Challenge.newBuilder().setNonce(challengeNonce).build();
+    loop.execute(() -> connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, challenge)));
+    return connection;
+  }
+
+  CompletableFuture<Void> sendAnswer(Frame frame, ByteBuf payload) {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    stream
+        .getLoop()
+        .execute(
+            () ->
+                connection
+                    .send(frame, payload)
+                    .thenRun(
+                        () -> {
+                          pendingCallCount--;
+                          released.complete(null);
+                          closeIfAnswered();
+                        }));
+    return released;
+  }
+
+  RpcError toError(Throwable failure) {
+    RpcException exception = RpcException.from(failure);
+    if (exception.getCode() == ErrorCode.ERROR_CODE_INTERNAL) {
+      LOG.error("A request from {} failed", getRemoteAddress(), failure);
+    }
+    return exception.getError();
+  }
+
+  private void closeIfAnswered() {
+    if (closeWhenAnswered && pendingCallCount == 0) {
+      connection.close("closed after the last answer");
+    }
+  }
+
+  private void authenticate(Hello hello) {
+    byte[][] nonces = {challengeNonce.toByteArray(), hello.getNonce().toByteArray()};
+    Credential claimedCredential =
+        Arrays.stream(Role.values())
+            .filter(role -> role.name().equals(hello.getRole()))
+            .findFirst()
+            .map(role -> new Principal(role, hello.getApplicationId()))
+            .map(principal -> server.getKeyRing().find(principal, hello.getKeyId()))
+            .orElse(null);
+    if (claimedCredential == null
+        || !MessageDigest.isEqual(
+            claimedCredential.sign(FramedConnection.HELLO_PURPOSE, nonces),
+            hello.getProof().toByteArray())) {
+      String message = "the credential was not issued by a current key of this cluster";
+      RpcError error = new RpcException(ErrorCode.ERROR_CODE_UNAUTHENTICATED, message).getError();
+      server.countRefusedCredential();
+      connection.send(Frame.of(Frame.ERROR, 0, 0, error));
+      connection.close(message);
+      return;
+    }
+    credential = claimedCredential;
+    cancelHandshakeTimer();
+    byte[] proof = claimedCredential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
+    connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, server.newWelcome(proof)));
+  }
+
+  private @Nullable PayloadReceiver onRequest(Frame frame) throws ProtocolException {
+    if (++pendingCallCount > MAX_PENDING_CALLS) {
+      throw new ProtocolException("more than " + MAX_PENDING_CALLS + " unanswered requests");
+    }
+    lastUseNanos = server.getPlatform().getNanoTime();
+    try {
+      return server.getService().dispatch(this, frame);
+    } catch (RuntimeException e) {
+      new Call<>(this, frame.requestId(), RpcError.getDefaultInstance()).fail(e);
+      return null;
+    }
+  }
+
+  private void cancelHandshakeTimer() {
+    if (handshakeTimer != null) {
+      handshakeTimer.cancel();
+      handshakeTimer = null;
+    }
+  }
+
+  private final class Endpoint implements FramedConnection.Endpoint {
+    @Override
+    public int getMaxHeaderBytes() {
+      if (credential == null) {
+        return Frame.MAX_HANDSHAKE_HEADER_BYTES;
+      }
+      return getPrincipal().role() == Role.CLUSTER
+          ? Frame.MAX_HEADER_BYTES
+          : Frame.MAX_CLIENT_HEADER_BYTES;
+    }
+
+    @Override
+    public @Nullable PayloadReceiver onFrame(Frame frame) throws IOException {
+      if (credential == null && frame.kind() == Frame.HANDSHAKE) {
+        authenticate(Hello.parseFrom(frame.header()));
+        return null;
+      }
+      if (credential == null || frame.kind() != Frame.REQUEST) {
+        throw new ProtocolException("unexpected frame kind " + frame.kind());
+      }
+      return onRequest(frame);
+    }
+
+    @Override
+    public boolean isBusy() {
+      return pendingCallCount > 0;
+    }
+
+    @Override
+    public void onTick() {
+      // Only the connecting end has request timeouts.
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      LOG.debug("Connection from {} ended: {}", getRemoteAddress(), reason);
+      cancelHandshakeTimer();
+      closed.complete(null);
+    }
+  }
+}
