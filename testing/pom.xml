@@ -22,5 +22,9 @@
       <groupId>io.faro</groupId>
       <artifactId>faro-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,41 @@
+package io.faro.testing.history;
+
+import io.faro.core.Durability;
+
+/** The worst effect of a fault, which determines the errors and delays that the promises allow. */
+public enum Impact {
+  /**
+   * No error is allowed, and only a read of a single-copy shuffle may wait. Examples: one server
+   * crashes, pauses or is partitioned; one domain restarts; coordinators fail.
+   */
+  MASKED,
+  /** Any number of servers are down for less than the read wait limit. No error is allowed. */
+  OUTAGE,
+  /** Servers are down for longer than the read wait limit. Operations may fail, without loss. */
+  LONG_OUTAGE,
+  /** As {@link #MASKED}, but one server loses data, so single-copy shuffles may be lost. */
+  ONE_COPY_ERASED,
+  /** As {@link #ONE_COPY_ERASED}, but a reader may find the damage only when it fetches a block. */
+  ONE_COPY_CORRUPTED,
+  /** Any shuffle that existed may be lost. */
+  ALL_COPIES_ERASED,
+  /** As {@link #ALL_COPIES_ERASED}, but a reader may find the damage only when it fetches. */
+  ALL_COPIES_CORRUPTED;
+
+  boolean allowsLoss(Durability durability) {
+    return switch (this) {
+      case MASKED, OUTAGE, LONG_OUTAGE -> false;
+      case ONE_COPY_ERASED, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
+      case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
+    };
+  }
+
+  boolean isCorruption() {
+    return this == ONE_COPY_CORRUPTED || this == ALL_COPIES_CORRUPTED;
+  }
+
+  /** Returns whether the other servers keep serving. */
+  boolean affectsOneDomain() {
+    return this == MASKED || this == ONE_COPY_ERASED || this == ONE_COPY_CORRUPTED;
+  }
+}
