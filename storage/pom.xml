@@ -18,5 +18,9 @@
       <groupId>io.faro</groupId>
       <artifactId>faro-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-buffer</artifactId>
+    </dependency>
   </dependencies>
 </project>

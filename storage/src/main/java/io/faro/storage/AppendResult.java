@@ -1,0 +1,20 @@
+package io.faro.storage;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The outcome of an append.
+ *
+ * @param slices one element for each slice, in order
+ * @param synced completes when a sync append is on disk; already complete for any other
+ */
+public record AppendResult(List<SliceResult> slices, CompletableFuture<Void> synced) {
+  /**
+   * The outcome for one slice.
+   *
+   * @param deleted the slice has a block below the deletion watermark and was not stored
+   * @param groupBytes the bytes of the slice's group in this store, the slice included
+   */
+  public record SliceResult(boolean deleted, long groupBytes) {}
+}

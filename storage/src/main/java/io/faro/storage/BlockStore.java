@@ -1,0 +1,124 @@
+package io.faro.storage;
+
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.BlockIndex;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The blocks of one server, in its buffer and on its disks.
+ *
+ * <p>Every method is thread-safe, and none waits for a disk. Futures complete on any thread, also
+ * the caller's, and fail with {@link StorageException}. Invalid arguments throw {@link
+ * IllegalArgumentException}.
+ */
+public interface BlockStore extends AutoCloseable {
+  /** The newest disk format that this version reads and writes. */
+  int DISK_FORMAT = 1;
+
+  /** Events of a store. Methods are called on any thread, with no lock held, and must not block. */
+  interface Listener {
+    /** A flush, a deletion or a disk freed space, so {@link #tryReserve} may succeed again. */
+    void onSpaceFreed();
+
+    /** Stored blocks became unreadable. Reads omit them, and repair should restore them. */
+    void onDataLost(String reason);
+  }
+
+  RecoveryResult getRecoveryResult();
+
+  /** Records the ids from the coordinator in every data directory. Fails if they have others. */
+  CompletableFuture<Void> assignIdentity(ServerIdentity identity);
+
+  /** Reserves buffer and disk space for {@code byteCount} bytes of blocks, if both are free. */
+  boolean tryReserve(long byteCount);
+
+  /** Ends a reservation, after its {@link #append} or in place of it. */
+  void release(long byteCount);
+
+  /**
+   * Verifies and copies the blocks of one push, which are readable on return. The caller holds a
+   * reservation for them.
+   *
+   * @param payload the slices' blocks, from its position to its limit; it is not retained
+   * @param sync write the blocks ahead of background flushes; on a slice of replicated durability
+   *     this also sets the group's single-copy mark
+   * @throws IllegalArgumentException if any block is malformed, fails its checksum or is outside
+   *     its slice's partitions; nothing is stored then
+   * @throws StorageException after {@link #stop}
+   */
+  AppendResult append(long applicationId, List<Slice> slices, ByteBuffer payload, boolean sync);
+
+  /** Returns one page of the readable blocks that match {@code query}. */
+  CompletableFuture<LocateResult> locate(LocateQuery query);
+
+  /**
+   * Returns those of {@code entries} that are readable, in any order. The caller releases the
+   * buffer. Blocks from disk are verified; corrupt ones are omitted and reported to the listener.
+   */
+  CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries);
+
+  /** Verifies {@code entries}, also in memory, and treats corrupt ones as {@link #fetch} does. */
+  CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries);
+
+  /**
+   * Deletes the blocks of attempts below {@code belowAttemptId} and rejects later pushes of them.
+   * Deletions are durable from the next checkpoint; after a crash, the inventory shows which to
+   * repeat.
+   */
+  void deleteShuffle(ShuffleKey shuffle, long belowAttemptId);
+
+  void deleteApplication(long applicationId);
+
+  /** Returns each shuffle with blocks or a recent deletion, ordered by application and shuffle. */
+  List<StoredShuffle> listShuffles();
+
+  /** Returns each group with blocks. */
+  List<StoredGroup> listGroups();
+
+  /** Clears the single-copy mark, unless it was set again after {@code group} was listed. */
+  void clearSingleCopy(StoredGroup group);
+
+  /** Deletes a group and returns true, unless it was appended to after it was listed. */
+  boolean dropGroup(StoredGroup group);
+
+  /**
+   * Completes when the blocks appended to {@code shuffle} so far are on disk. Fails if no disk can
+   * take them; they then stay in the buffer and are written when one can.
+   */
+  CompletableFuture<Void> flush(ShuffleKey shuffle);
+
+  /** As {@link #flush}, for every shuffle. */
+  CompletableFuture<Void> flushAll();
+
+  /**
+   * Rejects later appends, flushes, and writes a checkpoint that names {@code incarnation}. Reads
+   * continue. It may be called again after a failure.
+   *
+   * @param incarnation the next {@link RecoveryResult#recoveredIncarnation}; 0 to force a repair
+   */
+  CompletableFuture<Void> stop(long incarnation);
+
+  /** Reverts {@link #stop}. Reservations succeed again once its checkpoint has been replaced. */
+  CompletableFuture<Void> resume();
+
+  /** Writes, syncs, reads and deletes a file on each writable disk. Fails if there is none. */
+  CompletableFuture<Void> verifyDisks();
+
+  List<DiskStatus> listDisks();
+
+  /** Starts moving a disk's data to the other disks. Completes when the order is durable. */
+  CompletableFuture<Void> drainDisk(Path directory);
+
+  /** Starts using a new directory, or one that is drained or missing. It persists over restarts. */
+  CompletableFuture<Void> addDisk(Path directory);
+
+  StorageStatistics getStatistics();
+
+  /** Stops background work and unlocks the directories. It flushes nothing. */
+  @Override
+  void close();
+}

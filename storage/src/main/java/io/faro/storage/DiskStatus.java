@@ -1,0 +1,24 @@
+package io.faro.storage;
+
+import java.nio.file.Path;
+
+/** A snapshot of one data directory. {@code storedBytes} counts blocks that are not deleted. */
+public record DiskStatus(
+    Path directory, State state, long capacityBytes, long freeBytes, long storedBytes) {
+  /** Only a healthy disk counts toward reservations. */
+  public enum State {
+    HEALTHY,
+    /** Free space is below the reserve. */
+    FULL,
+    /** An operation failed. The disk is read if possible, and is healthy once a probe passes. */
+    FAILED,
+    /** An operation exceeded the timeout and has not returned. The disk is not read. */
+    HUNG,
+    /** Its data is moving to the other disks. */
+    DRAINING,
+    /** It holds no data and can be removed. */
+    DRAINED,
+    /** The directory has lost its identity file, as when its file system is not mounted. */
+    MISSING
+  }
+}

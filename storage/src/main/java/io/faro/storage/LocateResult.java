@@ -1,0 +1,13 @@
+package io.faro.storage;
+
+import io.faro.core.block.BlockIndex;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * One page of matching blocks. A page may be empty although more follow.
+ *
+ * @param inlineBlocks whole blocks; the caller releases the buffer
+ * @param entries the page's other blocks, at most {@code Limits.MAX_FETCH_BLOCKS}
+ * @param nextCursor 0 on the last page
+ */
+public record LocateResult(ByteBuf inlineBlocks, BlockIndex entries, long nextCursor) {}

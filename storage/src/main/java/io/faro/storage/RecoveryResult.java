@@ -1,0 +1,19 @@
+package io.faro.storage;
+
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * What a store found when it opened.
+ *
+ * @param recoveredIncarnation the incarnation that {@link BlockStore#stop} named, if its checkpoint
+ *     and all its segments were found; otherwise 0, and blocks may be missing
+ * @param problems missing disks and corrupt files, for the operator
+ */
+public record RecoveryResult(
+    ServerIdentity identity,
+    long recoveredIncarnation,
+    long blockCount,
+    long storedBytes,
+    Duration duration,
+    List<String> problems) {}

@@ -1,0 +1,14 @@
+package io.faro.storage;
+
+/** A storage operation failed for a reason other than its arguments. */
+public final class StorageException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public StorageException(String message) {
+    super(message);
+  }
+
+  public StorageException(String message, Throwable cause) {
+    super(message, cause);
+  }
+}

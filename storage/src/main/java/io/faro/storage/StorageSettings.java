@@ -1,0 +1,71 @@
+package io.faro.storage;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The sizes and intervals of a store.
+ *
+ * @param directories one for each disk
+ * @param pageBytes the buffer's allocation unit, a power of two
+ * @param runBytes a group's dirty data is flushed at this size; a shuffle of this size gets its own
+ *     segments
+ * @param segmentBytes a segment of this size takes no more runs
+ * @param indexCacheBytes heap for cached block indexes
+ * @param maxDirtyAge dirty data is flushed at this age
+ * @param maxFlushDuration dirty data is flushed when writing all of it would take longer
+ * @param diskTimeout a disk is hung when one operation takes longer
+ * @param maintenanceInterval the period of age, timeout, free space and compaction checks
+ */
+public record StorageSettings(
+    List<Path> directories,
+    long bufferBytes,
+    int pageBytes,
+    int runBytes,
+    long segmentBytes,
+    long indexCacheBytes,
+    Duration maxDirtyAge,
+    Duration maxFlushDuration,
+    Duration checkpointInterval,
+    Duration diskTimeout,
+    Duration maintenanceInterval) {
+  private static final int MAX_RUN_BYTES = 128 << 20;
+
+  public StorageSettings {
+    directories = directories.stream().map(path -> path.toAbsolutePath().normalize()).toList();
+    if (directories.isEmpty() || directories.stream().distinct().count() < directories.size()) {
+      throw new IllegalArgumentException(
+          "expected one or more distinct data directories, got " + directories);
+    }
+    if (pageBytes < 64 || Integer.bitCount(pageBytes) != 1 || bufferBytes < pageBytes) {
+      throw new IllegalArgumentException(
+          "pageBytes " + pageBytes + " is not a power of two from 64 to " + bufferBytes);
+    }
+    if (runBytes < 1 || runBytes > MAX_RUN_BYTES) {
+      throw new IllegalArgumentException(
+          "runBytes " + runBytes + " is not from 1 to " + MAX_RUN_BYTES);
+    }
+  }
+
+  /** Returns the production settings for a buffer of {@code bufferBytes}. */
+  public static StorageSettings of(List<Path> directories, long bufferBytes) {
+    int runBytes = (int) clamp(bufferBytes / 16, 64 << 10, MAX_RUN_BYTES);
+    return new StorageSettings(
+        directories,
+        bufferBytes,
+        (int) Long.highestOneBit(clamp(bufferBytes >> 15, 4 << 10, 64 << 10)),
+        runBytes,
+        8L * runBytes,
+        clamp(bufferBytes / 16, 1 << 20, 256 << 20),
+        Duration.ofSeconds(60),
+        Duration.ofSeconds(20),
+        Duration.ofSeconds(30),
+        Duration.ofSeconds(20),
+        Duration.ofMillis(500));
+  }
+
+  private static long clamp(long value, long min, long max) {
+    return Math.max(min, Math.min(max, value));
+  }
+}
