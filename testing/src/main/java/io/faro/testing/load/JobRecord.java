@@ -1,0 +1,53 @@
+package io.faro.testing.load;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One timed run of a job. Exactly one of {@code outcome} and {@code failure} is present.
+ *
+ * @param arrivalEpochMillis the scheduled arrival, from which {@code seconds} counts
+ */
+public record JobRecord(
+    long seed,
+    long plannedByteCount,
+    long arrivalEpochMillis,
+    double seconds,
+    @Nullable JobOutcome outcome,
+    @Nullable String failure) {
+  private static final long JOB_TIMEOUT_MINUTES = 10;
+
+  /** Runs {@code job}, which arrives now. The future never fails. */
+  public static CompletableFuture<JobRecord> measureJob(Engine engine, JobSpec job) {
+    return measureJob(engine, job, System.nanoTime());
+  }
+
+  /** Runs {@code job}, which was due at {@code arrivalNanos}. The future never fails. */
+  public static CompletableFuture<JobRecord> measureJob(
+      Engine engine, JobSpec job, long arrivalNanos) {
+    long arrivalEpochMillis =
+        System.currentTimeMillis() - (System.nanoTime() - arrivalNanos) / 1_000_000;
+    return engine
+        .runJob(job)
+        .orTimeout(JOB_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+        .handle(
+            (outcome, failure) ->
+                new JobRecord(
+                    job.seed(),
+                    job.byteCount(),
+                    arrivalEpochMillis,
+                    (System.nanoTime() - arrivalNanos) / 1e9,
+                    outcome,
+                    failure == null ? null : describeFailure(failure)));
+  }
+
+  public long computeEndEpochMillis() {
+    return arrivalEpochMillis + Math.round(seconds * 1000);
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
+  }
+}
