@@ -1,0 +1,59 @@
+package io.faro.cli.supervisor;
+
+import io.faro.transport.auth.SecretFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The files through which a supervisor and its node communicate. A supervisor starts nodes of other
+ * versions, so the names and contents must stay compatible.
+ */
+public record StateDirectory(Path path) {
+  /** The environment variable that gives a supervised node the path. */
+  public static final String ENVIRONMENT_VARIABLE = "FARO_STATE_DIRECTORY";
+
+  /** A file that holds one version. */
+  public enum VersionFile {
+    /** By the supervisor: the last version that is known to run. */
+    STABLE_VERSION,
+    /** By the supervisor: a new version that has not yet shown that it runs. */
+    TRIAL_VERSION,
+    /** By the node, before it exits for an upgrade: the version to start next. */
+    TARGET_VERSION,
+    /** By the node, once it serves requests. */
+    READY_VERSION
+  }
+
+  /** Returns the file that the node locks while it runs. */
+  public Path getNodePidFile() {
+    return path.resolve("node.pid");
+  }
+
+  public Optional<String> read(VersionFile file) throws IOException {
+    try {
+      return Optional.of(Files.readString(resolve(file)).strip()).filter(text -> !text.isEmpty());
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  public void write(VersionFile file, String version) throws IOException {
+    SecretFiles.write(resolve(file), version + "\n");
+  }
+
+  public void delete(VersionFile file) throws IOException {
+    Files.deleteIfExists(resolve(file));
+  }
+
+  public boolean exists(VersionFile file) {
+    return Files.exists(resolve(file));
+  }
+
+  private Path resolve(VersionFile file) {
+    return path.resolve(file.name().toLowerCase(Locale.ROOT).replace('_', '-'));
+  }
+}

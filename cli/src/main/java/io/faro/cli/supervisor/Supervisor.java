@@ -1,0 +1,196 @@
+package io.faro.cli.supervisor;
+
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.faro.core.NodeLifecycle;
+import io.faro.core.Version;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node, and starts it again whenever it exits, in the version that {@link VersionSelector}
+ * selects. Local clusters, systemd units and plain hosts all use it. Thread-safe.
+ */
+public final class Supervisor {
+  private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+  private static final Duration BACKOFF_STEP = Duration.ofMillis(250);
+  private static final int MAX_BACKOFF_STEPS = 40;
+
+  /**
+   * The timing of a supervisor.
+   *
+   * @param restartDelay the time from an exit to the next start
+   * @param trialPeriod a new version must be ready at the end of this time to become the stable one
+   */
+  public record Timing(Duration restartDelay, Duration trialPeriod) {
+    public static Timing withRestartDelay(Duration restartDelay) {
+      return new Timing(restartDelay, Duration.ofMinutes(2));
+    }
+  }
+
+  private final StateDirectory state;
+  private final NodeLauncher launcher;
+  private final Redirect output;
+  private final Timing timing;
+  private final Consumer<Process> startListener;
+  private final VersionSelector versionSelector;
+  private final Thread thread;
+
+  private @Nullable Process process;
+  private boolean held;
+  private boolean stopping;
+  private long nextStartNanos = System.nanoTime();
+  private int startCount;
+  private int failedStartCount;
+
+  /** Creates a supervisor that calls {@code startListener} with each process that it starts. */
+  public Supervisor(
+      StateDirectory state,
+      NodeLauncher launcher,
+      Redirect output,
+      Timing timing,
+      Consumer<Process> startListener) {
+    this.state = state;
+    this.launcher = launcher;
+    this.output = output;
+    this.timing = timing;
+    this.startListener = startListener;
+    this.versionSelector = new VersionSelector(state, Version.CURRENT, launcher::isInstalled);
+    this.thread = new Thread(this::superviseNode, "faro-supervisor-" + state.path().getFileName());
+    thread.setDaemon(true);
+  }
+
+  public void start() {
+    thread.start();
+  }
+
+  /** Returns the node's process while it runs. */
+  public synchronized Optional<Process> findProcess() {
+    return Optional.ofNullable(process).filter(Process::isAlive);
+  }
+
+  /** Returns whether the node runs and has finished its start-up. */
+  public synchronized boolean isReady() {
+    return findProcess().isPresent() && state.exists(READY_VERSION);
+  }
+
+  /** Returns the number of processes started. */
+  public synchronized int getStartCount() {
+    return startCount;
+  }
+
+  /** Returns the number of consecutive processes that failed before they were ready. */
+  public synchronized int getFailedStartCount() {
+    return failedStartCount;
+  }
+
+  /** Starts no process until {@link #release}. A running process is not affected. */
+  public synchronized void hold() {
+    held = true;
+  }
+
+  /** Ends {@link #hold}. If the node is down, it starts without the rest of its restart delay. */
+  public synchronized void release() {
+    held = false;
+    nextStartNanos = System.nanoTime();
+    notifyAll();
+  }
+
+  /** Sends SIGTERM to the node, or SIGKILL if {@code force} is set, and never starts it again. */
+  public synchronized void requestStop(boolean force) {
+    stopping = true;
+    findProcess().ifPresent(force ? Process::destroyForcibly : Process::destroy);
+    notifyAll();
+  }
+
+  /** Waits until the node has stopped or was removed, and returns its last exit code. */
+  public int awaitStop() throws InterruptedException {
+    thread.join();
+    synchronized (this) {
+      return process == null ? 0 : process.exitValue();
+    }
+  }
+
+  private void superviseNode() {
+    try {
+      while (true) {
+        try {
+          Optional<Process> started = startWhenDue();
+          if (started.isEmpty()) {
+            return;
+          }
+          awaitExit(started.get());
+        } catch (IOException e) {
+          LOG.error("{}: cannot start the node: {}", state.path(), e.toString());
+          scheduleStart(true);
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Returns the new process, or nothing if the supervisor is stopping. */
+  private synchronized Optional<Process> startWhenDue() throws IOException, InterruptedException {
+    // The process is still alive if the state directory failed during its trial.
+    while (findProcess().isPresent() || (!stopping && (held || !isStartDue()))) {
+      NANOSECONDS.timedWait(
+          this, isStartDue() ? BACKOFF_STEP.toNanos() : nextStartNanos - System.nanoTime());
+    }
+    if (stopping) {
+      return Optional.empty();
+    }
+    String version = versionSelector.selectVersion();
+    state.delete(READY_VERSION);
+    ProcessBuilder builder =
+        new ProcessBuilder(launcher.buildCommand(version))
+            .redirectOutput(output)
+            .redirectErrorStream(true);
+    builder.environment().put(StateDirectory.ENVIRONMENT_VARIABLE, state.path().toString());
+    process = builder.start();
+    startCount++;
+    startListener.accept(process);
+    LOG.info("{}: started version {} as process {}", state.path(), version, process.pid());
+    return Optional.of(process);
+  }
+
+  private boolean isStartDue() {
+    return System.nanoTime() - nextStartNanos >= 0;
+  }
+
+  private void awaitExit(Process running) throws IOException, InterruptedException {
+    long trialNanos = timing.trialPeriod().toNanos();
+    if (versionSelector.isOnTrial() && !running.waitFor(trialNanos, NANOSECONDS)) {
+      if (state.exists(READY_VERSION)) {
+        versionSelector.confirmTrial();
+      } else {
+        versionSelector.abandonTrial("was not ready after " + timing.trialPeriod());
+        running.destroy();
+        if (!running.waitFor(trialNanos, NANOSECONDS)) {
+          running.destroyForcibly();
+        }
+      }
+    }
+    int exitCode = running.waitFor();
+    LOG.info("{}: process {} exited with code {}", state.path(), running.pid(), exitCode);
+    if (exitCode == NodeLifecycle.EXIT_REMOVED && !versionSelector.isOnTrial()) {
+      requestStop(false);
+    } else if (exitCode != NodeLifecycle.EXIT_STOPPED) {
+      versionSelector.recordFailure();
+    }
+    scheduleStart(exitCode != NodeLifecycle.EXIT_STOPPED && !state.exists(READY_VERSION));
+  }
+
+  private synchronized void scheduleStart(boolean startFailed) {
+    failedStartCount = startFailed ? failedStartCount + 1 : 0;
+    Duration backoff = BACKOFF_STEP.multipliedBy(Math.min(failedStartCount, MAX_BACKOFF_STEPS));
+    nextStartNanos = System.nanoTime() + timing.restartDelay().plus(backoff).toNanos();
+  }
+}

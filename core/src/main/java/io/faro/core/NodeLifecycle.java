@@ -1,0 +1,24 @@
+package io.faro.core;
+
+import java.io.IOException;
+
+/** What a server or coordinator process reports to its supervisor. Calls may block on a disk. */
+public interface NodeLifecycle {
+  /** The exit code of a planned stop. */
+  int EXIT_STOPPED = 0;
+
+  /** The exit code of a failure that a restart may resolve. */
+  int EXIT_FAILED = 1;
+
+  /** The exit code of an invalid configuration. */
+  int EXIT_MISCONFIGURED = 2;
+
+  /** The exit code of a node that the cluster has removed or refused. It is not restarted. */
+  int EXIT_REMOVED = 3;
+
+  /** Called when the node has started and serves requests. */
+  void onReady();
+
+  /** Called just before a planned exit, if the next start must use {@code targetVersion}. */
+  void onUpgrade(String targetVersion) throws IOException;
+}
