@@ -3,7 +3,6 @@ package io.faro.transport.net;
 import io.faro.core.Address;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -31,10 +30,11 @@ import java.util.function.Function;
 public final class NettyNetwork implements Network {
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 16_384;
+  private static final long MAX_IDLE_PAYLOAD_BYTES = 64 << 20;
 
   private final Tls tls;
   private final EventLoopGroup group;
-  private final ByteBufAllocator allocator = PooledByteBufAllocator.DEFAULT;
+  private final ByteBufAllocator allocator = new PayloadAllocator(MAX_IDLE_PAYLOAD_BYTES);
 
   /** Name lookups block, so they must not run on an I/O thread. */
   private final ExecutorService resolver =

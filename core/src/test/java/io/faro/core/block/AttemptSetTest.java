@@ -1,0 +1,45 @@
+package io.faro.core.block;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.api.Test;
+
+class AttemptSetTest {
+  @Property(tries = 300, seed = "1")
+  void matchesAListAfterEncoding(@ForAll List<@LongRange(max = 300) Long> attemptIds) {
+    AttemptSet original = AttemptSet.of(attemptIds.stream().mapToLong(id -> id).toArray());
+    AttemptSet decoded = AttemptSet.decode(ByteBuffer.wrap(original.encode()));
+    for (long id = 0; id < 305; id++) {
+      assertThat(decoded.contains(id)).isEqualTo(attemptIds.contains(id));
+      assertThat(decoded.intersects(id, id + 3))
+          .isEqualTo(LongStream.rangeClosed(id, id + 3).anyMatch(attemptIds::contains));
+    }
+  }
+
+  @Test
+  void encodesConsecutiveIdsAsOneRange() {
+    assertThat(AttemptSet.of(LongStream.range(5, 100_005).toArray()).encode())
+        .asHexString()
+        .isEqualTo("05A08D06");
+    assertThat(
+            AttemptSet.decode(ByteBuffer.wrap(AttemptSet.ALL.encode()))
+                .contains(Long.MAX_VALUE - 1))
+        .isTrue();
+  }
+
+  @Test
+  void refusesMalformedEncodings() {
+    for (String hex : List.of("01", "0181", "0100", "01ffffffffffffffff7f", "80".repeat(12))) {
+      assertThatIllegalArgumentException()
+          .isThrownBy(() -> AttemptSet.decode(ByteBuffer.wrap(HexFormat.of().parseHex(hex))));
+    }
+  }
+}

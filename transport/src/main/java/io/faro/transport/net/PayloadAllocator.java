@@ -1,0 +1,95 @@
+package io.faro.transport.net;
+
+import io.faro.core.Limits;
+import io.netty.buffer.AbstractByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
+import io.netty.util.internal.CleanableDirectBuffer;
+import io.netty.util.internal.PlatformDependent;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Recycles large direct buffers, and leaves the others to Netty. Netty's allocators return the
+ * memory of buffers of a megabyte or more to the operating system, so that every payload would pay
+ * for zeroing and page faults (journal/transport.md).
+ */
+final class PayloadAllocator extends AbstractByteBufAllocator {
+  private static final int MIN_RECYCLED_BYTES = 64 << 10;
+  private static final int MAX_RECYCLED_BYTES =
+      Math.max(Limits.MAX_PUSH_BYTES, Limits.MAX_FETCH_BYTES);
+
+  private final long maxIdleBytes;
+  private final Map<Integer, Deque<CleanableDirectBuffer>> idleBuffersByCapacity = new HashMap<>();
+  private long idleBytes;
+
+  /** Creates an allocator that keeps at most {@code maxIdleBytes} of unused buffers. */
+  PayloadAllocator(long maxIdleBytes) {
+    super(true);
+    this.maxIdleBytes = maxIdleBytes;
+  }
+
+  @Override
+  protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+    return PooledByteBufAllocator.DEFAULT.heapBuffer(initialCapacity, maxCapacity);
+  }
+
+  @Override
+  protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+    if (initialCapacity < MIN_RECYCLED_BYTES || initialCapacity > MAX_RECYCLED_BYTES) {
+      return PooledByteBufAllocator.DEFAULT.directBuffer(initialCapacity, maxCapacity);
+    }
+    int capacity = roundUpToSizeClass(initialCapacity);
+    CleanableDirectBuffer idleBuffer = takeIdleBuffer(capacity);
+    CleanableDirectBuffer memory =
+        idleBuffer != null ? idleBuffer : PlatformDependent.allocateDirect(capacity);
+    return new UnpooledDirectByteBuf(this, memory.buffer().slice(0, initialCapacity), maxCapacity) {
+      @Override
+      protected void deallocate() {
+        super.deallocate();
+        addIdleBuffer(memory);
+      }
+    }.clear();
+  }
+
+  @Override
+  public boolean isDirectBufferPooled() {
+    return true;
+  }
+
+  /** Size classes are the powers of two and their multiples by 1.5. */
+  private static int roundUpToSizeClass(int byteCount) {
+    int step = Integer.highestOneBit(byteCount) / 2;
+    return (byteCount + step - 1) / step * step;
+  }
+
+  private synchronized @Nullable CleanableDirectBuffer takeIdleBuffer(int capacity) {
+    Deque<CleanableDirectBuffer> buffers = idleBuffersByCapacity.get(capacity);
+    if (buffers == null || buffers.isEmpty()) {
+      return null;
+    }
+    idleBytes -= capacity;
+    return buffers.pop();
+  }
+
+  /** Over the limit, the size class that holds the most bytes frees its oldest buffer. */
+  private synchronized void addIdleBuffer(CleanableDirectBuffer memory) {
+    int capacity = memory.buffer().capacity();
+    idleBuffersByCapacity.computeIfAbsent(capacity, key -> new ArrayDeque<>()).push(memory);
+    idleBytes += capacity;
+    while (idleBytes > maxIdleBytes) {
+      Map.Entry<Integer, Deque<CleanableDirectBuffer>> largestClass =
+          Collections.max(
+              idleBuffersByCapacity.entrySet(),
+              Comparator.comparingLong(entry -> (long) entry.getKey() * entry.getValue().size()));
+      largestClass.getValue().removeLast().clean();
+      idleBytes -= largestClass.getKey();
+    }
+  }
+}
