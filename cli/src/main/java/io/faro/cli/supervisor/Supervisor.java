@@ -81,6 +81,11 @@ public final class Supervisor {
     return findProcess().isPresent() && state.exists(READY_VERSION);
   }
 
+  /** Returns whether no further process will be started. */
+  public synchronized boolean isStopping() {
+    return stopping;
+  }
+
   /** Returns the number of processes started. */
   public synchronized int getStartCount() {
     return startCount;

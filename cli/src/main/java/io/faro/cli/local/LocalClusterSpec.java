@@ -1,0 +1,196 @@
+package io.faro.cli.local;
+
+import io.faro.cli.node.NodeKind;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What a {@link LocalCluster} runs. Node indexes are zero-based. */
+public record LocalClusterSpec(
+    ClusterDirectory directory,
+    Nodes servers,
+    Nodes coordinators,
+    int dataDirectoryCount,
+    Duration restartDelay,
+    Path versionsDirectory) {
+  public static final int DEFAULT_SERVER_COUNT = 6;
+
+  /**
+   * The nodes of one kind. An option in {@code optionsByIndex} overrides one in {@code options}.
+   */
+  public record Nodes(
+      int count,
+      Map<String, String> options,
+      Map<Integer, Map<String, String>> optionsByIndex,
+      String mainClass,
+      String classPath,
+      List<String> jvmOptions) {
+    Map<String, String> getOptions(int index) {
+      Map<String, String> merged = new LinkedHashMap<>(options);
+      merged.putAll(optionsByIndex.getOrDefault(index, Map.of()));
+      return merged;
+    }
+  }
+
+  /** Starts from 6 servers with one data directory each, 1 coordinator and no restart delay. */
+  public static Builder builder(Path directory) {
+    return new Builder(new ClusterDirectory(directory));
+  }
+
+  Nodes getNodes(NodeKind kind) {
+    return kind == NodeKind.SERVER ? servers : coordinators;
+  }
+
+  /** Builds a {@link LocalClusterSpec}. */
+  public static final class Builder {
+    private final ClusterDirectory directory;
+    private final NodesBuilder servers = new NodesBuilder(NodeKind.SERVER, DEFAULT_SERVER_COUNT);
+    private final NodesBuilder coordinators = new NodesBuilder(NodeKind.COORDINATOR, 1);
+    private int dataDirectoryCount = 1;
+    private Duration restartDelay = Duration.ZERO;
+    private Path versionsDirectory;
+
+    private Builder(ClusterDirectory directory) {
+      this.directory = directory;
+      this.versionsDirectory = directory.getVersionsDirectory();
+    }
+
+    public Builder serverCount(int count) {
+      servers.count = count;
+      return this;
+    }
+
+    public Builder coordinatorCount(int count) {
+      coordinators.count = count;
+      return this;
+    }
+
+    /** Sets the number of data directories of each server. */
+    public Builder dataDirectoryCount(int count) {
+      dataDirectoryCount = count;
+      return this;
+    }
+
+    /** Sets the time from a node's exit to its next start. */
+    public Builder restartDelay(Duration delay) {
+      restartDelay = delay;
+      return this;
+    }
+
+    /** Sets the directory of further versions, each unpacked as {@code faro-VERSION}. */
+    public Builder versionsDirectory(Path path) {
+      versionsDirectory = path.toAbsolutePath();
+      return this;
+    }
+
+    public Builder serverOption(String key, String value) {
+      servers.options.put(key, value);
+      return this;
+    }
+
+    public Builder serverOption(int index, String key, String value) {
+      servers.putOption(index, key, value);
+      return this;
+    }
+
+    public Builder coordinatorOption(String key, String value) {
+      coordinators.options.put(key, value);
+      return this;
+    }
+
+    public Builder coordinatorOption(int index, String key, String value) {
+      coordinators.putOption(index, key, value);
+      return this;
+    }
+
+    /** Replaces {@code ServerMain} with a class whose main method delegates to it. */
+    public Builder serverMainClass(Class<?> mainClass) {
+      servers.mainClass = mainClass.getName();
+      return this;
+    }
+
+    /** Replaces {@code CoordinatorMain} with a class whose main method delegates to it. */
+    public Builder coordinatorMainClass(Class<?> mainClass) {
+      coordinators.mainClass = mainClass.getName();
+      return this;
+    }
+
+    /** Sets the class path of all nodes. The default is this JVM's. */
+    public Builder classPath(String classPath) {
+      servers.classPath = classPath;
+      coordinators.classPath = classPath;
+      return this;
+    }
+
+    public Builder serverJvmOptions(String... options) {
+      servers.jvmOptions.addAll(List.of(options));
+      return this;
+    }
+
+    public Builder coordinatorJvmOptions(String... options) {
+      coordinators.jvmOptions.addAll(List.of(options));
+      return this;
+    }
+
+    public LocalClusterSpec build() {
+      requireRange("server count", servers.count, 0, 1_000);
+      requireRange("coordinator count", coordinators.count, 1, 7);
+      requireRange("data directory count", dataDirectoryCount, 1, 64);
+      if (directory.path().toString().contains(",")) {
+        throw new IllegalArgumentException(
+            "directory "
+                + directory.path()
+                + " contains a comma, which separates data directories");
+      }
+      return new LocalClusterSpec(
+          directory,
+          servers.build(),
+          coordinators.build(),
+          dataDirectoryCount,
+          restartDelay,
+          versionsDirectory);
+    }
+
+    private static void requireRange(String name, int value, int min, int max) {
+      if (value < min || value > max) {
+        throw new IllegalArgumentException(
+            "%s must be from %d to %d, got %d".formatted(name, min, max, value));
+      }
+    }
+  }
+
+  private static final class NodesBuilder {
+    final Map<String, String> options = new LinkedHashMap<>();
+    final Map<Integer, Map<String, String>> optionsByIndex = new HashMap<>();
+    final List<String> jvmOptions = new ArrayList<>();
+    String classPath = System.getProperty("java.class.path");
+    String mainClass;
+    int count;
+
+    NodesBuilder(NodeKind kind, int count) {
+      this.mainClass = kind.getMainClass();
+      this.count = count;
+    }
+
+    void putOption(int index, String key, String value) {
+      Map<String, String> nodeOptions =
+          new LinkedHashMap<>(optionsByIndex.getOrDefault(index, Map.of()));
+      nodeOptions.put(key, value);
+      optionsByIndex.put(index, nodeOptions);
+    }
+
+    Nodes build() {
+      return new Nodes(
+          count,
+          new LinkedHashMap<>(options),
+          Map.copyOf(optionsByIndex),
+          mainClass,
+          classPath,
+          List.copyOf(jvmOptions));
+    }
+  }
+}
