@@ -1,0 +1,50 @@
+package io.faro.testing.simulation;
+
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.classic.spi.IThrowableProxy;
+import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import ch.qos.logback.core.UnsynchronizedAppenderBase;
+import org.slf4j.LoggerFactory;
+
+/** Prints the log of a replayed seed with simulated times and process names. */
+final class SimulationLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
+  private static final ThreadLocal<Context> CONTEXT = ThreadLocal.withInitial(Context::new);
+
+  private static final class Context {
+    long timeNanos;
+    String processName = "";
+  }
+
+  /** Sends all logging at {@code level} or above to standard output. */
+  static void install(Level level) {
+    Logger root = (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
+    SimulationLog appender = new SimulationLog();
+    appender.setContext(root.getLoggerContext());
+    appender.start();
+    root.detachAndStopAllAppenders();
+    root.addAppender(appender);
+    root.setLevel(Level.OFF);
+    root.getLoggerContext().getLogger("io.faro").setLevel(level);
+  }
+
+  static void setSource(long timeNanos, String processName) {
+    Context context = CONTEXT.get();
+    context.timeNanos = timeNanos;
+    context.processName = processName;
+  }
+
+  @Override
+  protected void append(ILoggingEvent event) {
+    Context source = CONTEXT.get();
+    IThrowableProxy throwable = event.getThrowableProxy();
+    System.out.printf(
+        "%9.4f %-14s %-5s %s%s%n",
+        source.timeNanos / 1e9,
+        source.processName,
+        event.getLevel(),
+        event.getFormattedMessage(),
+        throwable == null ? "" : "\n" + ThrowableProxyUtil.asString(throwable));
+  }
+}
