@@ -18,5 +18,9 @@
       <groupId>io.faro</groupId>
       <artifactId>faro-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,30 @@
+package io.faro.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The driver's side of a registered application. It renews the lease until it ends. Thread-safe.
+ */
+public interface Application {
+  long getApplicationId();
+
+  /**
+   * Places a shuffle on the servers of the cached cluster map, without any request.
+   *
+   * @throws IllegalStateException if the application has ended or the cluster has no server
+   */
+  ShuffleHandle registerShuffle(ShuffleSpec spec);
+
+  /**
+   * Deletes the blocks of a shuffle's attempts below {@code belowAttemptId}, and rejects their
+   * later pushes. Higher attempt ids may reuse the shuffle id. The future completes when the
+   * coordinators have recorded the deletion, which is retried until the application ends.
+   */
+  CompletableFuture<Void> deleteShuffle(int shuffleId, long belowAttemptId);
+
+  /**
+   * Ends the application, which deletes all its data and fails this client's open writers and
+   * readers of it. If the future fails, the data is deleted when the lease expires.
+   */
+  CompletableFuture<Void> end();
+}

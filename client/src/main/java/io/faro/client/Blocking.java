@@ -1,0 +1,46 @@
+package io.faro.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Waits for the client's futures. It must not run on the client's event loop. */
+public final class Blocking {
+  private static final long CANCELLATION_CHECK_MILLIS = 100;
+
+  private Blocking() {}
+
+  /** Waits for {@code future} without a cancellation check. */
+  public static <T> T await(CompletableFuture<T> future) throws IOException {
+    return await(future, () -> {});
+  }
+
+  /**
+   * Returns the value of {@code future}, or throws its {@link FaroException}.
+   *
+   * @param cancellationCheck runs on this thread every 100 ms, and throws to end the wait
+   * @throws InterruptedIOException if the thread is interrupted; its interrupt status stays set
+   */
+  public static <T> T await(CompletableFuture<T> future, Runnable cancellationCheck)
+      throws IOException {
+    while (true) {
+      try {
+        return future.get(CANCELLATION_CHECK_MILLIS, TimeUnit.MILLISECONDS);
+      } catch (TimeoutException e) {
+        cancellationCheck.run();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while waiting for Faro");
+      } catch (ExecutionException e) {
+        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+        throw cause instanceof FaroException failure
+            ? failure
+            : new FaroException(cause.toString(), cause);
+      }
+    }
+  }
+}

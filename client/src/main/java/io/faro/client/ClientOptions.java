@@ -1,0 +1,108 @@
+package io.faro.client;
+
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.core.config.Option;
+import io.faro.core.config.Values;
+import io.faro.transport.net.TlsOptions;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+
+/** The options of a client process. Spark sets them with the prefix {@code spark.faro.}. */
+public final class ClientOptions {
+  public static final Option<List<Address>> COORDINATORS =
+      new Option<>(
+          "coordinators",
+          Address::parseList,
+          null,
+          "The coordinators, as `host:port,...`. Required on the driver.");
+
+  public static final Option<Path> CREDENTIAL_FILE =
+      new Option<>(
+          "credential-file",
+          Values::parsePath,
+          null,
+          "File of the client credential, which may register applications. Required on the driver.");
+
+  public static final Option<Durability> DURABILITY =
+      new Option<>(
+          "durability",
+          Values.newEnumParser(Durability.class),
+          "replicated",
+          "`replicated` saves each block on two servers. `disk` saves it on one server's disk, which"
+              + " halves the traffic, but reads wait out restarts and a destroyed disk loses data.");
+
+  public static final Option<Long> WRITE_BUFFER_SIZE =
+      new Option<>(
+          "write.buffer-size",
+          ClientOptions::parseBufferSize,
+          "32m",
+          "Off-heap memory of one map attempt: half collects blocks, and half holds unacknowledged pushes.");
+
+  public static final Option<Duration> WRITE_TIMEOUT =
+      new Option<>(
+          "write.timeout",
+          ClientOptions::parseTimeout,
+          "5m",
+          "How long a map attempt waits while no server accepts its blocks. It must exceed a drain plus a restart.");
+
+  public static final Option<Long> READ_BUFFER_SIZE =
+      new Option<>(
+          "read.buffer-size",
+          ClientOptions::parseBufferSize,
+          "24m",
+          "Off-heap memory for the prefetched blocks of one read.");
+
+  public static final Option<Duration> READ_TIMEOUT =
+      new Option<>(
+          "read.timeout",
+          ClientOptions::parseTimeout,
+          "120s",
+          "The total time that one read waits for unavailable servers.");
+
+  public static final Option<Duration> REQUEST_TIMEOUT =
+      new Option<>(
+          "request-timeout",
+          ClientOptions::parseTimeout,
+          "30s",
+          "How long one request may take. A request to a server is then retried; the read or write continues.");
+
+  public static final Option<Integer> IO_THREADS =
+      new Option<>(
+          "io-threads",
+          Values.newIntegerParser(1, 256),
+          null,
+          "Network threads. The default is the processor count, at most 8.");
+
+  public static final List<Option<?>> ALL =
+      List.of(
+          COORDINATORS,
+          CREDENTIAL_FILE,
+          DURABILITY,
+          WRITE_BUFFER_SIZE,
+          WRITE_TIMEOUT,
+          READ_BUFFER_SIZE,
+          READ_TIMEOUT,
+          REQUEST_TIMEOUT,
+          IO_THREADS,
+          TlsOptions.TRUST_FILE);
+
+  private ClientOptions() {}
+
+  private static long parseBufferSize(String text) {
+    long byteCount = Values.parseSize(text);
+    if (byteCount < 1 << 20 || byteCount > 1 << 30) {
+      throw new IllegalArgumentException("expected a size from 1m to 1g, got '" + text + "'");
+    }
+    return byteCount;
+  }
+
+  private static Duration parseTimeout(String text) {
+    Duration timeout = Values.parseDuration(text);
+    if (timeout.compareTo(Duration.ofSeconds(1)) < 0 || timeout.compareTo(Duration.ofDays(1)) > 0) {
+      throw new IllegalArgumentException("expected a duration from 1s to 1d, got '" + text + "'");
+    }
+    return timeout;
+  }
+}

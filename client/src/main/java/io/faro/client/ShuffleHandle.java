@@ -1,0 +1,182 @@
+package io.faro.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.faro.core.Durability;
+import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.Credential;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Everything that a task needs to write or read one shuffle. Immutable. It contains the
+ * application's credential, so it must not be logged.
+ *
+ * <p>Decoding reads a fixed header only. The groups are read in place, and a client parses the
+ * cluster map only if it is newer than its own.
+ *
+ * <pre>
+ *  0  int8   format version
+ *  1  int8   1 for disk durability
+ *  2  int64  application id
+ * 10  int32  shuffle id
+ * 14  int32  partition count
+ * 18  int32  group count
+ * 22  int64  cluster map version
+ * 30  int32  token length
+ * 34  int32  cluster map length
+ * 38  three int32 server ids for each group, 0 if absent; the token; the encoded MemberList
+ * </pre>
+ */
+public final class ShuffleHandle {
+  private static final byte FORMAT_VERSION = 1;
+  private static final int HEADER_BYTES = 38;
+  private static final int GROUP_BYTES = GroupPlacement.PRIMARY_CANDIDATE_COUNT * Integer.BYTES;
+
+  private final byte[] encoded;
+  private final Durability durability;
+  private final ShuffleKey key;
+  private final int partitionCount;
+  private final int groupCount;
+  private final long clusterMapVersion;
+  private final int tokenLength;
+  private final int memberListLength;
+
+  private ShuffleHandle(byte[] encoded) {
+    if (encoded.length < HEADER_BYTES || encoded[0] != FORMAT_VERSION) {
+      throw new IllegalArgumentException(
+          "not a shuffle handle of format version " + FORMAT_VERSION);
+    }
+    ByteBuffer header = ByteBuffer.wrap(encoded).position(1);
+    this.encoded = encoded;
+    this.durability = header.get() == 1 ? Durability.DISK : Durability.REPLICATED;
+    this.key = new ShuffleKey(header.getLong(), header.getInt());
+    this.partitionCount = header.getInt();
+    this.groupCount = header.getInt();
+    this.clusterMapVersion = header.getLong();
+    this.tokenLength = header.getInt();
+    this.memberListLength = header.getInt();
+    if (partitionCount > Limits.MAX_PARTITIONS
+        || groupCount > partitionCount
+        || groupCount < (partitionCount == 0 ? 0 : 1)
+        || Math.min(tokenLength, memberListLength) < 0
+        || (long) getTokenOffset() + tokenLength + memberListLength != encoded.length) {
+      throw new IllegalArgumentException(
+          "shuffle handle of " + encoded.length + " bytes is truncated or corrupt");
+    }
+  }
+
+  /**
+   * Creates the handle of a placement. Applications call {@link Application#registerShuffle}.
+   *
+   * @param pinnedServerIds up to three server ids for each group
+   * @param memberList the encoded cluster map of version {@code clusterMapVersion}
+   */
+  public static ShuffleHandle create(
+      ShuffleSpec spec,
+      List<List<Integer>> pinnedServerIds,
+      Credential credential,
+      long clusterMapVersion,
+      ByteString memberList) {
+    byte[] token = credential.encode().getBytes(UTF_8);
+    ByteBuffer output =
+        ByteBuffer.allocate(
+            HEADER_BYTES + pinnedServerIds.size() * GROUP_BYTES + token.length + memberList.size());
+    output.put(FORMAT_VERSION).put((byte) (spec.durability() == Durability.DISK ? 1 : 0));
+    output.putLong(credential.getPrincipal().applicationId()).putInt(spec.shuffleId());
+    output.putInt(spec.partitionCount()).putInt(pinnedServerIds.size()).putLong(clusterMapVersion);
+    output.putInt(token.length).putInt(memberList.size());
+    for (List<Integer> serverIds : pinnedServerIds) {
+      for (int index = 0; index < GroupPlacement.PRIMARY_CANDIDATE_COUNT; index++) {
+        output.putInt(index < serverIds.size() ? serverIds.get(index) : 0);
+      }
+    }
+    memberList.copyTo(output.put(token));
+    return new ShuffleHandle(output.array());
+  }
+
+  /** Wraps the result of {@link #encode}, which the caller must not modify afterwards. */
+  public static ShuffleHandle decode(byte[] encoded) {
+    return new ShuffleHandle(encoded);
+  }
+
+  public byte[] encode() {
+    return encoded.clone();
+  }
+
+  public ShuffleKey getKey() {
+    return key;
+  }
+
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  public int getGroupCount() {
+    return groupCount;
+  }
+
+  /** Returns the index of the group that contains {@code partition}. */
+  public int getGroupIndex(int partition) {
+    return (int)
+        ((long) Objects.checkIndex(partition, partitionCount) * groupCount / partitionCount);
+  }
+
+  /** Returns the first partition of a group, or the partition count for the group count. */
+  public int getStartPartition(int groupIndex) {
+    return (int) (((long) groupIndex * partitionCount + groupCount - 1) / groupCount);
+  }
+
+  /** Returns the partition range and the pinned servers of a group. */
+  public GroupPlacement getPlacement(int groupIndex) {
+    int offset = HEADER_BYTES + Objects.checkIndex(groupIndex, groupCount) * GROUP_BYTES;
+    ByteBuffer group = ByteBuffer.wrap(encoded, offset, GROUP_BYTES);
+    List<Integer> serverIds = new ArrayList<>(GroupPlacement.PRIMARY_CANDIDATE_COUNT);
+    while (group.hasRemaining()) {
+      int serverId = group.getInt();
+      if (serverId != 0) {
+        serverIds.add(serverId);
+      }
+    }
+    return new GroupPlacement(
+        key.shuffleId(),
+        getStartPartition(groupIndex),
+        getStartPartition(groupIndex + 1),
+        0,
+        0,
+        serverIds,
+        durability);
+  }
+
+  public long getClusterMapVersion() {
+    return clusterMapVersion;
+  }
+
+  /** Parses the cluster map that the driver had when it registered the shuffle. */
+  public ClusterMap decodeClusterMap() {
+    return ProtoConversions.decodeClusterMap(
+        UnsafeByteOperations.unsafeWrap(encoded, getTokenOffset() + tokenLength, memberListLength));
+  }
+
+  /** Parses the application's credential. */
+  public Credential decodeCredential() {
+    return Credential.decode(new String(encoded, getTokenOffset(), tokenLength, UTF_8));
+  }
+
+  @Override
+  public String toString() {
+    return "shuffle " + key.shuffleId() + " of application " + key.applicationId();
+  }
+
+  private int getTokenOffset() {
+    return HEADER_BYTES + groupCount * GROUP_BYTES;
+  }
+}
