@@ -26,14 +26,18 @@
     <module>coordinator</module>
     <module>client</module>
     <module>spark</module>
+    <module>spark-runtime</module>
     <module>cli</module>
     <module>testing</module>
+    <module>spark-jobs</module>
   </modules>
 
   <properties>
     <revision>0.1.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <!-- The oldest supported Spark, which the plugin is compiled against. -->
+    <spark.version>3.5.9</spark.version>
     <protobuf.version>4.36.2</protobuf.version>
     <!-- FutureReturnValueIgnored reports every callback registration in asynchronous code. -->
     <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=io.faro -XepOpt:NullAway:UnannotatedSubPackages=io.faro.[a-z]+.proto</errorprone.arguments>

@@ -1,5 +1,6 @@
 package io.faro.testing.load;
 
+import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,4 +14,5 @@ public record JobOutcome(
     int wrongAnswerCount,
     int recomputedMapCount,
     long byteCount,
-    @Nullable TransferStatistics statistics) {}
+    @Nullable TransferStatistics statistics)
+    implements Serializable {}

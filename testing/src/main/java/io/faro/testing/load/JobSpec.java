@@ -1,5 +1,7 @@
 package io.faro.testing.load;
 
+import java.io.Serializable;
+
 /**
  * One shuffle job, independent of the engine that runs it. {@link JobData} derives its bytes.
  *
@@ -15,7 +17,8 @@ public record JobSpec(
     int taskSlotCount,
     Skew skew,
     Pacing pacing,
-    ExtraAttempts extraAttempts) {
+    ExtraAttempts extraAttempts)
+    implements Serializable {
   public JobSpec {
     if (mapCount < 1 || partitionCount < 1 || byteCount < 0 || taskSlotCount < 1) {
       throw new IllegalArgumentException(
@@ -59,7 +62,7 @@ public record JobSpec(
    * @param zipfExponent 0 for equal partitions
    * @param hotFraction the share of the bytes that one partition receives in addition
    */
-  public record Skew(double zipfExponent, double hotFraction) {
+  public record Skew(double zipfExponent, double hotFraction) implements Serializable {
     public static final Skew NONE = new Skew(0, 0);
   }
 
@@ -71,7 +74,8 @@ public record JobSpec(
    * @param readDelayMillis the time between the last commit and the first read
    * @param reduceMillis the compute time of the reduce stage, spread between each slot's reads
    */
-  public record Pacing(long mapMillis, long readDelayMillis, long reduceMillis) {
+  public record Pacing(long mapMillis, long readDelayMillis, long reduceMillis)
+      implements Serializable {
     public static final Pacing NONE = new Pacing(0, 0, 0);
   }
 
@@ -81,7 +85,8 @@ public record JobSpec(
    * @param failedFraction the extra attempt writes half of its output and fails
    * @param speculativeFraction the extra attempt writes all of its output and is not committed
    */
-  public record ExtraAttempts(double failedFraction, double speculativeFraction) {
+  public record ExtraAttempts(double failedFraction, double speculativeFraction)
+      implements Serializable {
     public static final ExtraAttempts NONE = new ExtraAttempts(0, 0);
   }
 }

@@ -1,5 +1,7 @@
 package io.faro.testing.load;
 
+import java.io.Serializable;
+
 /**
  * What the shuffle client reported about one or more jobs.
  *
@@ -7,7 +9,8 @@ package io.faro.testing.load;
  *     first candidate list; the further lists of hot groups are not counted
  */
 public record TransferStatistics(
-    double maxWriteRedirectSeconds, double maxReadWaitSeconds, int maxServersPerGroup) {
+    double maxWriteRedirectSeconds, double maxReadWaitSeconds, int maxServersPerGroup)
+    implements Serializable {
   public TransferStatistics merge(TransferStatistics other) {
     return new TransferStatistics(
         Math.max(maxWriteRedirectSeconds, other.maxWriteRedirectSeconds),

@@ -1,0 +1,91 @@
+package io.faro.jobs;
+
+import io.faro.testing.load.JobOutcome;
+import io.faro.testing.load.JobSpec;
+import java.io.Serializable;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import org.apache.spark.Partitioner;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.util.LongAccumulator;
+import scala.Tuple2;
+import scala.concurrent.Await;
+import scala.concurrent.duration.Duration;
+
+/**
+ * Runs a {@link JobSpec} as one Spark shuffle and checks every byte. Spark's task slots replace the
+ * job's own limit, and a speculative attempt becomes one that fails after writing all its records.
+ */
+final class BenchmarkJob implements DriverJob {
+  /** The result of a reduce task whose input was wrong. The others return their byte count. */
+  private static final long WRONG_ANSWER = -1;
+
+  @Override
+  public Serializable run(SparkSession session, Serializable argument) throws Exception {
+    JobSpec job = (JobSpec) argument;
+    BenchmarkRecords.checkLimits(job);
+    JavaSparkContext context = JavaSparkContext.fromSparkContext(session.sparkContext());
+    LongAccumulator successfulMaps = context.sc().longAccumulator();
+    JavaPairRDD<Long, byte[]> shuffled =
+        context
+            .parallelize(List.of(), job.mapCount())
+            .mapPartitionsToPair(
+                ignored -> {
+                  successfulMaps.add(1);
+                  TaskContext task = TaskContext.get();
+                  return BenchmarkRecords.generate(job, task.partitionId(), task.attemptNumber());
+                })
+            .partitionBy(new KeyPartitioner(job.partitionCount()));
+    try {
+      if (job.pacing().readDelayMillis() > 0) {
+        ShuffleDependency<?, ?, ?> dependency =
+            (ShuffleDependency<?, ?, ?>) shuffled.rdd().dependencies().head();
+        Await.result(context.sc().submitMapStage(dependency), Duration.Inf());
+        Thread.sleep(job.pacing().readDelayMillis());
+      }
+      List<Long> results =
+          shuffled
+              .mapPartitions(records -> Collections.singleton(reduce(job, records)).iterator())
+              .collect();
+      return new JobOutcome(
+          Collections.frequency(results, WRONG_ANSWER),
+          (int) (successfulMaps.sum() - job.mapCount()),
+          results.stream().mapToLong(result -> Math.max(result, 0)).sum(),
+          null);
+    } finally {
+      shuffled.rdd().cleanShuffleDependencies(false);
+    }
+  }
+
+  private static long reduce(JobSpec job, Iterator<Tuple2<Long, byte[]>> records)
+      throws InterruptedException {
+    long byteCount =
+        BenchmarkRecords.verify(job, TaskContext.getPartitionId(), records).orElse(WRONG_ANSWER);
+    int slotCount = Math.min(job.taskSlotCount(), job.partitionCount());
+    Thread.sleep(job.pacing().reduceMillis() * slotCount / job.partitionCount());
+    return byteCount;
+  }
+
+  private static final class KeyPartitioner extends Partitioner {
+    private final int partitionCount;
+
+    KeyPartitioner(int partitionCount) {
+      this.partitionCount = partitionCount;
+    }
+
+    @Override
+    public int numPartitions() {
+      return partitionCount;
+    }
+
+    @Override
+    public int getPartition(Object key) {
+      return BenchmarkRecords.getPartition((Long) key);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.faro.spark;
+
+import io.faro.client.FaroClient;
+import io.faro.core.config.Configuration;
+import io.faro.spark.codec.ChunkFormat;
+import io.faro.spark.driver.FaroDriver;
+import io.faro.spark.read.FaroShuffleReader;
+import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.shuffle.ReadRange;
+import io.faro.spark.write.FaroShuffleWriter;
+import java.io.IOException;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.shuffle.ShuffleHandle;
+import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
+import org.apache.spark.shuffle.ShuffleReader;
+import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
+import org.apache.spark.shuffle.ShuffleWriter;
+import org.apache.spark.shuffle.sort.SortShuffleManager;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of {@code spark.shuffle.manager}.
+ *
+ * <p>The superclass supplies the interface that each Spark version requires, and a block resolver.
+ * Its writers and readers are never used.
+ */
+public final class FaroShuffleManager extends SortShuffleManager {
+  private final SparkConf conf;
+  private final Configuration options;
+
+  // Spark constructs the manager before SparkEnv and the application id exist.
+  private @Nullable FaroClient client;
+  private @Nullable ChunkFormat chunkFormat;
+  private volatile @Nullable FaroDriver driver;
+  private boolean stopped;
+
+  public FaroShuffleManager(SparkConf conf, boolean isDriver) {
+    super(conf);
+    this.conf = conf;
+    this.options = SparkSettings.parseOptions(conf);
+    if (isDriver) {
+      SparkSettings.checkDriver(conf, options);
+    }
+  }
+
+  /** Registers the application with the cluster. */
+  FaroDriver startDriver() throws IOException {
+    FaroDriver started = FaroDriver.start(getClient(), options, SparkEnv.get());
+    driver = started;
+    return started;
+  }
+
+  @Override
+  public <K, V, C> ShuffleHandle registerShuffle(
+      int shuffleId, ShuffleDependency<K, V, C> dependency) {
+    if (driver == null) {
+      throw new IllegalStateException("the application is not registered with Faro");
+    }
+    return driver.registerShuffle(shuffleId, dependency);
+  }
+
+  @Override
+  public <K, V> ShuffleWriter<K, V> getWriter(
+      ShuffleHandle handle, long mapId, TaskContext context, ShuffleWriteMetricsReporter metrics) {
+    return new FaroShuffleWriter<>(
+        getClient(), getChunkFormat(), (FaroShuffleHandle) handle, mapId, context, metrics);
+  }
+
+  @Override
+  public <K, C> ShuffleReader<K, C> getReader(
+      ShuffleHandle handle,
+      int startMapIndex,
+      int endMapIndex,
+      int startPartition,
+      int endPartition,
+      TaskContext context,
+      ShuffleReadMetricsReporter metrics) {
+    ReadRange range = new ReadRange(startMapIndex, endMapIndex, startPartition, endPartition);
+    return new FaroShuffleReader<>(
+        getClient(), getChunkFormat(), (FaroShuffleHandle) handle, range, context, metrics);
+  }
+
+  @Override
+  public synchronized void stop() {
+    stopped = true;
+    if (client != null) {
+      client.close();
+      client = null;
+    }
+    super.stop();
+  }
+
+  private synchronized FaroClient getClient() {
+    if (stopped) {
+      throw new IllegalStateException("the shuffle manager has stopped");
+    }
+    if (client == null) {
+      client = FaroClient.open(options);
+    }
+    return client;
+  }
+
+  private synchronized ChunkFormat getChunkFormat() {
+    if (chunkFormat == null) {
+      chunkFormat = new ChunkFormat(conf, SparkEnv.get().serializerManager());
+    }
+    return chunkFormat;
+  }
+}

@@ -1,0 +1,95 @@
+package io.faro.spark;
+
+import io.faro.client.ClientOptions;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.config.Option;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.SparkConf;
+import scala.Tuple2;
+
+/** Reads Faro's options from Spark's configuration, and checks the settings that Faro relies on. */
+final class SparkSettings {
+  private static final String PREFIX = "spark.faro.";
+  private static final String DATA_IO_KEY = "spark.shuffle.sort.io.plugin.class";
+
+  private final SparkConf conf;
+  private final List<String> fixes = new ArrayList<>();
+
+  private SparkSettings(SparkConf conf) {
+    this.conf = conf;
+  }
+
+  static Configuration parseOptions(SparkConf conf) {
+    Map<String, String> entries = new HashMap<>();
+    for (Tuple2<String, String> entry : conf.getAllWithPrefix(PREFIX)) {
+      entries.put(entry._1(), entry._2());
+    }
+    try {
+      return Configuration.parse(entries, ClientOptions.ALL);
+    } catch (ConfigurationException e) {
+      throw new ConfigurationException("Invalid " + PREFIX + "* setting: " + e.getMessage(), e);
+    }
+  }
+
+  /** Throws one exception that names every missing or conflicting setting of a driver. */
+  static void checkDriver(SparkConf conf, Configuration options) {
+    SparkSettings settings = new SparkSettings(conf);
+    settings.requireOption(options, ClientOptions.COORDINATORS, "HOST:PORT,...");
+    settings.requireOption(options, ClientOptions.CREDENTIAL_FILE, "FILE");
+    settings.checkSparkSettings();
+    if (!settings.fixes.isEmpty()) {
+      throw new ConfigurationException(
+          "Faro needs these Spark settings:\n  " + String.join("\n  ", settings.fixes));
+    }
+  }
+
+  private void checkSparkSettings() {
+    String dataIoClass = FaroShuffleDataIO.class.getName();
+    if (!conf.get(DATA_IO_KEY, "").strip().equals(dataIoClass)) {
+      addFix(DATA_IO_KEY, dataIoClass, "tells Spark that shuffle data outlives its executor");
+    }
+    requireFalse("spark.shuffle.reduceLocality.enabled", true, "no executor holds shuffle data");
+    requireFalse("spark.shuffle.push.enabled", false, "Faro replaces Spark's push-based shuffle");
+    requireFalse(
+        "spark.shuffle.useOldFetchProtocol", false, "it gives all attempts of a map the same id");
+    if (conf.getBoolean("spark.dynamicAllocation.enabled", false)) {
+      requireFalse(
+          "spark.dynamicAllocation.shuffleTracking.enabled",
+          true,
+          "it keeps idle executors that hold no shuffle data");
+    }
+    if (conf.getBoolean("spark.storage.decommission.enabled", false)) {
+      requireFalse(
+          "spark.storage.decommission.shuffleBlocks.enabled",
+          true,
+          "executors have no shuffle blocks to migrate");
+    }
+    if (conf.getBoolean("spark.shuffle.service.enabled", false)) {
+      // The default is false in Spark 3.5 and true in 4.0.
+      requireFalse(
+          "spark.shuffle.service.removeShuffle",
+          true,
+          "the external shuffle service has no shuffle blocks to remove");
+    }
+  }
+
+  private void requireOption(Configuration options, Option<?> option, String example) {
+    if (options.find(option).isEmpty()) {
+      addFix(PREFIX + option.key(), example, "required");
+    }
+  }
+
+  private void requireFalse(String key, boolean defaultValue, String reason) {
+    if (conf.getBoolean(key, defaultValue)) {
+      addFix(key, "false", reason);
+    }
+  }
+
+  private void addFix(String key, String value, String reason) {
+    fixes.add(key + "=" + value + " (" + reason + ")");
+  }
+}

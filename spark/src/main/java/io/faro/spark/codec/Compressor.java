@@ -1,0 +1,68 @@
+package io.faro.spark.codec;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.Optional;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+import org.apache.spark.SparkConf;
+import org.apache.spark.io.CompressionCodec;
+import org.apache.spark.io.CompressionCodec$;
+import org.apache.spark.io.LZ4CompressionCodec;
+
+/** Compresses whole chunks with the codec that Spark is configured to use. Thread-safe. */
+interface Compressor {
+  /** Replaces the content of {@code target} with the compressed content of {@code source}. */
+  void compress(ByteArray source, ByteArray target) throws IOException;
+
+  /** Fills {@code target} to its current length and returns the decompressed byte count. */
+  int decompress(ByteArray source, ByteArray target) throws IOException;
+
+  static Optional<Compressor> create(SparkConf conf) {
+    if (!conf.getBoolean("spark.shuffle.compress", true)) {
+      return Optional.empty();
+    }
+    CompressionCodec codec = CompressionCodec$.MODULE$.createCodec(conf);
+    return Optional.of(codec instanceof LZ4CompressionCodec ? new Lz4() : new Streaming(codec));
+  }
+
+  /** LZ4's block format, without the buffers and checksum of Spark's stream format. */
+  final class Lz4 implements Compressor {
+    private final LZ4Compressor compressor = LZ4Factory.fastestInstance().fastCompressor();
+    private final LZ4SafeDecompressor decompressor =
+        LZ4Factory.fastestInstance().safeDecompressor();
+
+    @Override
+    public void compress(ByteArray source, ByteArray target) {
+      target.setLength(compressor.maxCompressedLength(source.getLength()));
+      target.setLength(
+          compressor.compress(source.getBytes(), 0, source.getLength(), target.getBytes(), 0));
+    }
+
+    @Override
+    public int decompress(ByteArray source, ByteArray target) {
+      return decompressor.decompress(
+          source.getBytes(), 0, source.getLength(), target.getBytes(), 0, target.getLength());
+    }
+  }
+
+  /** Any other codec, with one stream per chunk. */
+  record Streaming(CompressionCodec codec) implements Compressor {
+    @Override
+    public void compress(ByteArray source, ByteArray target) throws IOException {
+      target.setLength(0);
+      try (OutputStream output = codec.compressedOutputStream(target)) {
+        source.writeTo(output);
+      }
+    }
+
+    @Override
+    public int decompress(ByteArray source, ByteArray target) throws IOException {
+      try (InputStream input = codec.compressedInputStream(source.openInput())) {
+        return input.readNBytes(target.getBytes(), 0, target.getLength());
+      }
+    }
+  }
+}

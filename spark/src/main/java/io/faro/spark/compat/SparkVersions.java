@@ -1,0 +1,146 @@
+package io.faro.spark.compat;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
+import java.util.Objects;
+import org.apache.spark.Aggregator;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.MapStatus;
+import org.apache.spark.scheduler.MapStatus$;
+import org.apache.spark.serializer.Serializer;
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.util.collection.ExternalSorter;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.math.Ordering;
+
+/**
+ * The calls that Spark 4.1 changed when it added row checksums. The plugin is compiled against 3.5,
+ * so it makes the newer calls through method handles.
+ */
+public final class SparkVersions {
+  private static final @Nullable Class<?> CHECKSUM = findChecksumClass();
+
+  private SparkVersions() {}
+
+  private static @Nullable Class<?> findChecksumClass() {
+    try {
+      return Class.forName("org.apache.spark.shuffle.checksum.RowBasedChecksum");
+    } catch (ClassNotFoundException e) {
+      return null;
+    }
+  }
+
+  /** Returns the task's checksum of each partition, or an empty array if Spark requests none. */
+  public static Object[] getRowChecksums(ShuffleDependency<?, ?, ?> dependency) {
+    try {
+      return CHECKSUM == null ? new Object[0] : (Object[]) Handles.GET_CHECKSUMS.invoke(dependency);
+    } catch (Throwable e) {
+      throw propagate(e);
+    }
+  }
+
+  public static void updateRowChecksum(Object checksum, Object key, Object value) {
+    try {
+      Handles.UPDATE.invoke(checksum, key, value);
+    } catch (Throwable e) {
+      throw propagate(e);
+    }
+  }
+
+  /** Returns whether Spark reruns a shuffle's consumers when a map's row checksum changes. */
+  public static boolean retriesOnChecksumMismatch(ShuffleDependency<?, ?, ?> dependency) {
+    try {
+      return CHECKSUM != null && (boolean) Handles.IS_RETRY_ENABLED.invoke(dependency);
+    } catch (Throwable e) {
+      throw propagate(e);
+    }
+  }
+
+  public static MapStatus createMapStatus(
+      BlockManagerId location, long[] partitionLengths, long mapId, Object[] rowChecksums) {
+    if (CHECKSUM == null) {
+      return MapStatus$.MODULE$.apply(location, partitionLengths, mapId);
+    }
+    try {
+      long checksum = (long) Handles.AGGREGATE.invoke(rowChecksums);
+      return (MapStatus)
+          Handles.CREATE_STATUS.invoke(
+              MapStatus$.MODULE$, location, partitionLengths, mapId, checksum);
+    } catch (Throwable e) {
+      throw propagate(e);
+    }
+  }
+
+  @SuppressWarnings("unchecked") // The constructor's arguments determine the type parameters.
+  public static <K, V, C> ExternalSorter<K, V, C> createSorter(
+      TaskContext context,
+      Option<Aggregator<K, V, C>> aggregator,
+      Option<Ordering<K>> ordering,
+      Serializer serializer) {
+    if (CHECKSUM == null) {
+      return new ExternalSorter<>(context, aggregator, Option.empty(), ordering, serializer);
+    }
+    try {
+      Object noChecksums = Array.newInstance(CHECKSUM, 0);
+      return (ExternalSorter<K, V, C>)
+          Handles.CREATE_SORTER.invoke(
+              context, aggregator, Option.empty(), ordering, serializer, noChecksums);
+    } catch (Throwable e) {
+      throw propagate(e);
+    }
+  }
+
+  private static RuntimeException propagate(Throwable failure) {
+    if (failure instanceof Error error) {
+      throw error;
+    }
+    return failure instanceof RuntimeException unchecked
+        ? unchecked
+        : new IllegalStateException(failure);
+  }
+
+  /** Initialized only on Spark 4.1 and later. */
+  private static final class Handles {
+    static final MethodHandle GET_CHECKSUMS;
+    static final MethodHandle IS_RETRY_ENABLED;
+    static final MethodHandle UPDATE;
+    static final MethodHandle AGGREGATE;
+    static final MethodHandle CREATE_STATUS;
+    static final MethodHandle CREATE_SORTER;
+
+    static {
+      MethodHandles.Lookup lookup = MethodHandles.lookup();
+      Class<?> checksums = Objects.requireNonNull(CHECKSUM).arrayType();
+      try {
+        GET_CHECKSUMS = lookup.unreflect(ShuffleDependency.class.getMethod("rowBasedChecksums"));
+        IS_RETRY_ENABLED =
+            lookup.unreflect(ShuffleDependency.class.getMethod("checksumMismatchFullRetryEnabled"));
+        UPDATE = lookup.unreflect(CHECKSUM.getMethod("update", Object.class, Object.class));
+        AGGREGATE = lookup.unreflect(CHECKSUM.getMethod("getAggregatedChecksumValue", checksums));
+        CREATE_STATUS =
+            lookup.unreflect(
+                MapStatus$.class.getMethod(
+                    "apply", BlockManagerId.class, long[].class, long.class, long.class));
+        CREATE_SORTER =
+            lookup.findConstructor(
+                ExternalSorter.class,
+                MethodType.methodType(
+                    void.class,
+                    TaskContext.class,
+                    Option.class,
+                    Option.class,
+                    Option.class,
+                    Serializer.class,
+                    checksums));
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("this version of Faro does not support this version of Spark", e);
+      }
+    }
+
+    private Handles() {}
+  }
+}

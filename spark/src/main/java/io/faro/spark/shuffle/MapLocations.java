@@ -1,0 +1,32 @@
+package io.faro.spark.shuffle;
+
+import org.apache.spark.storage.BlockManagerId;
+import org.apache.spark.storage.BlockManagerId$;
+import scala.Option;
+
+/**
+ * Encodes an attempt's commit record as the location of its {@code MapStatus}.
+ *
+ * <p>Executor id and host are synthetic, so the loss of no real executor or host unregisters the
+ * output. The port holds the location hint, and the topology information holds the digest.
+ */
+public final class MapLocations {
+  private static final String EXECUTOR_ID = "faro";
+  private static final String HOST = "faro.invalid";
+
+  private MapLocations() {}
+
+  public static BlockManagerId create(int locationHint, String digest) {
+    // Spark requires a positive port.
+    return BlockManagerId$.MODULE$.apply(EXECUTOR_ID, HOST, locationHint + 1, Option.apply(digest));
+  }
+
+  public static int getLocationHint(BlockManagerId location) {
+    return location.port() - 1;
+  }
+
+  /** Returns the digest of the attempt's record count in each partition. */
+  public static String getDigest(BlockManagerId location) {
+    return location.topologyInfo().get();
+  }
+}

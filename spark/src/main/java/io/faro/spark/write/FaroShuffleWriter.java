@@ -1,0 +1,164 @@
+package io.faro.spark.write;
+
+import io.faro.client.BlockingWriter;
+import io.faro.client.FaroClient;
+import io.faro.client.MapCommit;
+import io.faro.core.Hashing;
+import io.faro.spark.codec.ChunkEncoder;
+import io.faro.spark.codec.ChunkFormat;
+import io.faro.spark.compat.SparkVersions;
+import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.shuffle.MapLocations;
+import java.io.IOException;
+import org.apache.spark.Partitioner;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.MapStatus;
+import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
+import org.apache.spark.shuffle.ShuffleWriter;
+import org.apache.spark.util.TaskCompletionListener;
+import org.jspecify.annotations.Nullable;
+import scala.Option;
+import scala.Product2;
+import scala.collection.Iterator;
+
+/** Writes one map attempt. It returns a status only after every block is saved. */
+public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
+  /** The buffer aims at this many bytes per partition before compression. */
+  private static final long BUFFER_BYTES_PER_PARTITION = 64 << 10;
+
+  private static final long MAX_BUFFER_BYTES = 64 << 20;
+
+  private final FaroShuffleHandle handle;
+  private final ShuffleDependency<Object, Object, Object> dependency;
+  private final Partitioner partitioner;
+  private final long mapId;
+  private final TaskContext context;
+  private final ShuffleWriteMetricsReporter metrics;
+  private final BlockingWriter clientWriter;
+  private final RecordWriter recordWriter;
+  private final Object[] rowChecksums;
+  private final int[] recordCounts;
+  private long[] partitionLengths = new long[0];
+  private @Nullable MapStatus status;
+
+  public FaroShuffleWriter(
+      FaroClient client,
+      ChunkFormat format,
+      FaroShuffleHandle handle,
+      long mapId,
+      TaskContext context,
+      ShuffleWriteMetricsReporter metrics) {
+    this.handle = handle;
+    this.dependency = handle.dependency();
+    this.partitioner = dependency.partitioner();
+    this.mapId = mapId;
+    this.context = context;
+    this.metrics = metrics;
+    int partitionCount = partitioner.numPartitions();
+    this.rowChecksums = SparkVersions.getRowChecksums(dependency);
+    this.recordCounts = new int[partitionCount];
+    this.recordWriter =
+        new RecordWriter(
+            context.taskMemoryManager(),
+            dependency.serializer(),
+            new ChunkEncoder(format, this::writeChunk),
+            metrics,
+            partitionCount,
+            (int) Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, MAX_BUFFER_BYTES));
+    this.clientWriter =
+        new BlockingWriter(
+            client.newWriter(handle.getClientHandle(), mapId), context::killTaskIfInterrupted);
+    // Spark does not call stop after an Error.
+    context.addTaskCompletionListener((TaskCompletionListener) ignored -> releaseMemory());
+  }
+
+  @Override
+  @SuppressWarnings("unchecked") // The plugin never inspects keys or values.
+  public void write(Iterator<Product2<K, V>> typedRecords) throws IOException {
+    var records = (Iterator<Product2<Object, Object>>) (Iterator<?>) typedRecords;
+    if (rowChecksums.length > 0) {
+      records = records.map(this::updateRowChecksum);
+    }
+    if (dependency.mapSideCombine()) {
+      records =
+          SparkVersions.createSorter(
+                  context, dependency.aggregator(), Option.empty(), dependency.serializer())
+              .insertAllAndUpdateMetrics(records);
+    }
+    while (records.hasNext()) {
+      Product2<Object, Object> record = records.next();
+      Object key = record._1();
+      int partition = partitioner.getPartition(key);
+      recordCounts[partition]++;
+      recordWriter.writeRecord(partition, key, record._2());
+      metrics.incRecordsWritten(1);
+    }
+    String digest = computeDigest();
+    checkDigest(digest);
+    recordWriter.finish();
+
+    long startNanos = System.nanoTime();
+    MapCommit commit = clientWriter.commit();
+    metrics.incWriteTime(System.nanoTime() - startNanos);
+    context.taskMetrics().incPeakExecutionMemory(recordWriter.getPeakMemoryBytes());
+    partitionLengths = commit.bytesPerPartition();
+    status =
+        SparkVersions.createMapStatus(
+            MapLocations.create(commit.locationHint(), digest),
+            partitionLengths,
+            mapId,
+            rowChecksums);
+  }
+
+  private Product2<Object, Object> updateRowChecksum(Product2<Object, Object> record) {
+    Object checksum = rowChecksums[partitioner.getPartition(record._1())];
+    SparkVersions.updateRowChecksum(checksum, record._1(), record._2());
+    return record;
+  }
+
+  private void writeChunk(int partition, byte[] bytes, int length, boolean last)
+      throws IOException {
+    clientWriter.write(partition, bytes, 0, length);
+    if (last) {
+      clientWriter.finishPartition(partition);
+    }
+    metrics.incBytesWritten(length);
+  }
+
+  private String computeDigest() {
+    long digest = 0;
+    for (int recordCount : recordCounts) {
+      digest = Hashing.combine(digest, recordCount);
+    }
+    return Integer.toHexString((int) digest);
+  }
+
+  private void checkDigest(String digest) {
+    String requiredDigest = handle.getRequiredDigest(context.partitionId());
+    if (requiredDigest != null && !requiredDigest.equals(digest)) {
+      throw new IllegalStateException(
+          ("Map %d of shuffle %d is nondeterministic: its recomputation assigns records to other"
+                  + " partitions than its lost attempt, so reducers would miss or repeat records."
+                  + " Run the query again, or checkpoint the input of this shuffle. Spark SQL 4.2"
+                  + " and later rerun the reducers instead.")
+              .formatted(context.partitionId(), handle.shuffleId()));
+    }
+  }
+
+  @Override
+  public Option<MapStatus> stop(boolean success) {
+    releaseMemory();
+    return Option.apply(success ? status : null);
+  }
+
+  @Override
+  public long[] getPartitionLengths() {
+    return partitionLengths;
+  }
+
+  private void releaseMemory() {
+    recordWriter.releaseMemory();
+    clientWriter.close();
+  }
+}

@@ -1,0 +1,177 @@
+package io.faro.spark.write;
+
+import io.faro.spark.codec.ChunkEncoder;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+
+/**
+ * Collects the bytes of all partitions in arrival order, and emits them sorted by partition when it
+ * is full. It can emit in the middle of a record, so a record's size does not affect its own.
+ */
+final class PartitionedBuffer extends OutputStream {
+  private static final int PAGE_SHIFT = 15;
+  private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
+
+  /** A segment's partition and end offset in arrays that grow by doubling, and its sorted entry. */
+  private static final int SEGMENT_BYTES = 24;
+
+  /** The unit of memory reservations. The first is not reserved, so every task makes progress. */
+  private static final int RESERVATION_BYTES = 1 << 20;
+
+  private final ChunkEncoder encoder;
+  private final LongConsumer drainTimer;
+  private final int maxBytes;
+  private final LongPredicate memoryReserver;
+
+  private final List<byte[]> pages = new ArrayList<>();
+  private int capacityBytes = RESERVATION_BYTES;
+  private int dataBytes;
+  private int partition;
+  private long drainCount;
+
+  // A segment is a range of bytes that belongs to one partition.
+  private int[] segmentPartitions = new int[64];
+  private int[] segmentEnds = new int[64];
+  private long[] sortedSegments = new long[0];
+  private int segmentCount;
+  private final int[] partitionOffsets;
+
+  /**
+   * Creates an empty buffer.
+   *
+   * @param drainTimer receives the nanoseconds that each drain took
+   * @param memoryReserver reserves the given byte count, or returns false
+   */
+  PartitionedBuffer(
+      ChunkEncoder encoder,
+      LongConsumer drainTimer,
+      int partitionCount,
+      int maxBytes,
+      LongPredicate memoryReserver) {
+    this.encoder = encoder;
+    this.drainTimer = drainTimer;
+    this.maxBytes = maxBytes;
+    this.memoryReserver = memoryReserver;
+    this.partitionOffsets = new int[partitionCount];
+  }
+
+  /** Selects the partition of the following writes. */
+  void selectPartition(int newPartition) {
+    partition = newPartition;
+  }
+
+  long getDrainCount() {
+    return drainCount;
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] source, int offset, int length) throws IOException {
+    for (int end = offset + length; offset < end; ) {
+      if (dataBytes + segmentCount * SEGMENT_BYTES >= capacityBytes) {
+        growOrDrain();
+      }
+      if (dataBytes >> PAGE_SHIFT == pages.size()) {
+        pages.add(new byte[PAGE_BYTES]);
+      }
+      int pageOffset = dataBytes & (PAGE_BYTES - 1);
+      int count = Math.min(end - offset, PAGE_BYTES - pageOffset);
+      System.arraycopy(source, offset, pages.get(dataBytes >> PAGE_SHIFT), pageOffset, count);
+      offset += count;
+      dataBytes += count;
+      extendSegment();
+    }
+  }
+
+  private void growOrDrain() throws IOException {
+    if (capacityBytes < maxBytes && memoryReserver.test(RESERVATION_BYTES)) {
+      capacityBytes += RESERVATION_BYTES;
+    } else {
+      drain(false);
+    }
+  }
+
+  private void extendSegment() {
+    if (segmentCount == 0 || segmentPartitions[segmentCount - 1] != partition) {
+      if (segmentCount == segmentEnds.length) {
+        segmentPartitions = Arrays.copyOf(segmentPartitions, 2 * segmentCount);
+        segmentEnds = Arrays.copyOf(segmentEnds, 2 * segmentCount);
+      }
+      segmentPartitions[segmentCount++] = partition;
+    }
+    segmentEnds[segmentCount - 1] = dataBytes;
+  }
+
+  /**
+   * Emits the content.
+   *
+   * @param last whether nothing will be written afterwards
+   */
+  void drain(boolean last) throws IOException {
+    long startNanos = System.nanoTime();
+    sortSegments();
+    int segment = 0;
+    for (int index = 0; index < partitionOffsets.length; index++) {
+      if (segment < partitionOffsets[index]) {
+        encoder.startPartition(index);
+        for (; segment < partitionOffsets[index]; segment++) {
+          emitRange((int) (sortedSegments[segment] >> 32), (int) sortedSegments[segment]);
+        }
+        encoder.finishPartition(last);
+      }
+    }
+    dataBytes = 0;
+    segmentCount = 0;
+    drainCount++;
+    drainTimer.accept(System.nanoTime() - startNanos);
+  }
+
+  /** Drops the arrays of a drained buffer. The caller frees all that was reserved. */
+  void shrink() {
+    pages.clear();
+    segmentPartitions = new int[64];
+    segmentEnds = new int[64];
+    sortedSegments = new long[0];
+    capacityBytes = RESERVATION_BYTES;
+  }
+
+  /** A counting sort. Afterwards, each partition's offset is the end of its sorted segments. */
+  private void sortSegments() {
+    Arrays.fill(partitionOffsets, 0);
+    for (int segment = 0; segment < segmentCount; segment++) {
+      partitionOffsets[segmentPartitions[segment]]++;
+    }
+    for (int index = 0, offset = 0; index < partitionOffsets.length; index++) {
+      int count = partitionOffsets[index];
+      partitionOffsets[index] = offset;
+      offset += count;
+    }
+    if (sortedSegments.length < segmentCount) {
+      sortedSegments = new long[segmentCount];
+    }
+    long start = 0;
+    for (int segment = 0; segment < segmentCount; segment++) {
+      int end = segmentEnds[segment];
+      sortedSegments[partitionOffsets[segmentPartitions[segment]]++] = start << 32 | end;
+      start = end;
+    }
+  }
+
+  private void emitRange(int start, int end) throws IOException {
+    while (start < end) {
+      int pageOffset = start & (PAGE_BYTES - 1);
+      int count = Math.min(end - start, PAGE_BYTES - pageOffset);
+      encoder.append(pages.get(start >> PAGE_SHIFT), pageOffset, count);
+      start += count;
+    }
+  }
+}
