@@ -70,6 +70,8 @@ public final class Methods {
       Method.of(10, "drain_disk", DiskRequest::parser, Empty::parser, ADMIN);
   public static final Method<DiskRequest, Empty> ADD_DISK =
       Method.of(11, "add_disk", DiskRequest::parser, Empty::parser, ADMIN);
+  public static final Method<Empty, Empty> FLUSH =
+      Method.of(12, "flush", Empty::parser, Empty::parser, ADMIN);
 
   // Served by servers and coordinators.
   public static final Method<ClusterMapRequest, ClusterMapResponse> GET_CLUSTER_MAP =

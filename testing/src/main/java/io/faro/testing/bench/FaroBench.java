@@ -2,6 +2,8 @@ package io.faro.testing.bench;
 
 import io.faro.core.Address;
 import io.faro.core.config.Values;
+import io.faro.testing.bench.upgrade.MergeCommand;
+import io.faro.testing.bench.upgrade.UpgradeScenario;
 import java.time.Duration;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -18,6 +20,14 @@ import picocli.CommandLine.Command;
       "2:The arguments are invalid."
     },
     subcommands = {
+      UpgradeScenario.class,
+      MergeCommand.class,
+      FullBufferScenario.class,
+      SplitStormScenario.class,
+      SlowRestartScenario.class,
+      ThroughputScenario.class,
+      HotPartitionScenario.class,
+      RecoveryScenario.class,
       CommandLine.HelpCommand.class,
     })
 public final class FaroBench {

@@ -3,6 +3,7 @@ package io.faro.testing.bench;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.faro.testing.load.JobOutcome;
 import io.faro.testing.load.JobRecord;
+import io.faro.testing.load.TransferStatistics;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * missed target is only listed, because it depends on the machine. Not thread-safe.
  */
 public final class Report {
+  public static final double PROMISED_REDIRECT_SECONDS = 5;
+  public static final double PROMISED_READ_WAIT_SECONDS = 120;
+
   private static final Logger LOG = LoggerFactory.getLogger(Report.class);
   private static final int MAX_LOGGED_FAILURES = 10;
   private static final MathContext PRECISION = new MathContext(4);
@@ -65,6 +69,27 @@ public final class Report {
         LOG.error("Job with seed {} failed: {}", job.seed(), job.failure());
       }
     }
+  }
+
+  /**
+   * Reports the longest waits of {@code jobs} against the scenario's targets and Faro's promises,
+   * and how far their groups spread. It adds nothing if the engine cannot observe its client.
+   */
+  public void addTransferStatistics(
+      Collection<JobRecord> jobs, double redirectTargetSeconds, double readWaitTargetSeconds) {
+    TransferStatistics.mergeAll(jobs)
+        .ifPresent(
+            statistics -> {
+              put("max_write_redirect_s", statistics.maxWriteRedirectSeconds())
+                  .expectAtMost(redirectTargetSeconds)
+                  .requireAtMost(PROMISED_REDIRECT_SECONDS);
+              put("max_read_wait_s", statistics.maxReadWaitSeconds())
+                  .expectAtMost(readWaitTargetSeconds)
+                  .requireAtMost(PROMISED_READ_WAIT_SECONDS);
+              put("max_servers_per_group", statistics.maxServersPerGroup()).expectAtMost(3);
+              put("groups", statistics.groupCount());
+              put("hot_groups", statistics.hotGroupCount());
+            });
   }
 
   public void addBrokenPromise(String description) {

@@ -4,6 +4,7 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /**
@@ -20,6 +21,11 @@ public abstract class Scenario implements Callable<Integer> {
 
   /** Runs the scenario, fills {@code report} and stops every process that it started. */
   protected abstract void runScenario(Report report) throws Exception;
+
+  /** Returns the exception that reports invalid options with exit code 2. */
+  protected final ParameterException newUsageException(String message) {
+    return new ParameterException(command.commandLine(), message);
+  }
 
   @Override
   public final Integer call() throws Exception {

@@ -11,6 +11,14 @@ public interface Engine extends AutoCloseable {
    */
   CompletableFuture<JobOutcome> runJob(JobSpec job);
 
+  /** As {@link #runJob}, but the shuffle may stay stored until {@link #deleteRetainedShuffles}. */
+  default CompletableFuture<JobOutcome> runRetainedJob(JobSpec job) {
+    return runJob(job);
+  }
+
+  /** Starts the deletion of what {@link #runRetainedJob} kept. */
+  default void deleteRetainedShuffles() {}
+
   /** Returns the CPU time that the engine's processes have used. */
   Duration getCpuTime();
 

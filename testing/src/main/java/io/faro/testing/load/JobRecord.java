@@ -21,17 +21,17 @@ public record JobRecord(
 
   /** Runs {@code job}, which arrives now. The future never fails. */
   public static CompletableFuture<JobRecord> measureJob(Engine engine, JobSpec job) {
-    return measureJob(engine, job, System.nanoTime());
+    return measureJob(job, System.nanoTime(), engine.runJob(job));
   }
 
-  /** Runs {@code job}, which was due at {@code arrivalNanos}. The future never fails. */
+  /**
+   * Times the {@code run} of a job that was due at {@code arrivalNanos}. The future never fails.
+   */
   public static CompletableFuture<JobRecord> measureJob(
-      Engine engine, JobSpec job, long arrivalNanos) {
+      JobSpec job, long arrivalNanos, CompletableFuture<JobOutcome> run) {
     long arrivalEpochMillis =
         System.currentTimeMillis() - (System.nanoTime() - arrivalNanos) / 1_000_000;
-    return engine
-        .runJob(job)
-        .orTimeout(JOB_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+    return run.orTimeout(JOB_TIMEOUT_MINUTES, TimeUnit.MINUTES)
         .handle(
             (outcome, failure) ->
                 new JobRecord(

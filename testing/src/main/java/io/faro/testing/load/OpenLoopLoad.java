@@ -32,7 +32,7 @@ public final class OpenLoopLoad {
       if (stopCondition.getAsBoolean()) {
         return records.stream().map(CompletableFuture::join).toList();
       }
-      records.add(JobRecord.measureJob(engine, arrival.job(), arrivalNanos));
+      records.add(JobRecord.measureJob(arrival.job(), arrivalNanos, engine.runJob(arrival.job())));
     }
   }
 }

@@ -1,0 +1,213 @@
+package io.faro.testing.bench;
+
+import io.faro.core.Hashing;
+import io.faro.testing.harness.BenchCluster;
+import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Polling;
+import io.faro.testing.load.Engine;
+import io.faro.testing.load.FaroEngine;
+import io.faro.testing.load.JobRecord;
+import io.faro.testing.load.JobSpec;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.ServerLoad;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeoutException;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** One job at a time, at full speed. */
+@Command(
+    name = "throughput",
+    description = {
+      "Measures the speed and CPU cost of one job at a time, on incompressible data.",
+      "A run writes, reads and checks the shuffle, and then has the servers flush what is still"
+          + " dirty. Rates and CPU times include that flush; job times do not."
+    })
+public final class ThroughputScenario extends Scenario {
+  private static final Logger LOG = LoggerFactory.getLogger(ThroughputScenario.class);
+  private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(2);
+
+  private enum Shape {
+    LARGE(5_000_000_000L, 200, 1, 3),
+    TINY(1_000_000_000L, 2000, 3, 5),
+    SMALL(10_000_000L, 10, 1, 1);
+
+    final long byteCount;
+    final int taskCount;
+    final int warmUpRunCount;
+    final int runCount;
+
+    Shape(long byteCount, int taskCount, int warmUpRunCount, int runCount) {
+      this.byteCount = byteCount;
+      this.taskCount = taskCount;
+      this.warmUpRunCount = warmUpRunCount;
+      this.runCount = runCount;
+    }
+
+    /** Returns the number of consecutive jobs of one run, which CPU clocks of 10 ms can resolve. */
+    int getJobsPerRun() {
+      return this == SMALL ? 100 : 1;
+    }
+  }
+
+  /** The totals of one run. {@code seconds} includes the final flush. */
+  private record Run(
+      List<JobRecord> jobs,
+      double gigabytes,
+      double seconds,
+      double serverCpuSeconds,
+      double clientCpuSeconds,
+      double flushedGigabytes) {}
+
+  @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "2g");
+  @Mixin private EngineOptions engineOptions = new EngineOptions();
+
+  @Option(
+      names = "--shape",
+      description = "large: 5 GB, 200 x 200. tiny: 1 GB, 2,000 x 2,000. small: 10 MB, 10 x 10.")
+  private Shape shape = Shape.LARGE;
+
+  @Option(
+      names = "--size",
+      converter = FaroBench.SizeConverter.class,
+      description = "The bytes of one job. Default: by shape.")
+  private @Nullable Long byteCount;
+
+  @Option(names = "--runs", description = "Measured runs, after the warm-up. Default: by shape.")
+  private @Nullable Integer runCount;
+
+  @Option(names = "--task-slots", description = "The number of tasks that run at once.")
+  private int taskSlotCount = 16;
+
+  @Option(names = "--clients", description = "The number of clients that share the tasks.")
+  private int clientCount = 4;
+
+  private int jobCount;
+
+  @Override
+  protected void runScenario(Report report) throws Exception {
+    int measuredRunCount = runCount == null ? shape.runCount : runCount;
+    if (measuredRunCount < 1 || clientCount < 1) {
+      throw newUsageException("--runs and --clients must be positive");
+    }
+    report.put("shape", shape.name().toLowerCase(Locale.ROOT));
+    engineOptions.describeEngine(report);
+    List<Run> runs = new ArrayList<>();
+    try (BenchCluster cluster = clusterOptions.openCluster();
+        Engine engine =
+            engineOptions.openEngine(
+                cluster, new FaroEngine.Topology(1, clientCount, clientCount))) {
+      for (int index = -shape.warmUpRunCount; index < measuredRunCount; index++) {
+        Run run = measureRun(cluster, engine);
+        report.addJobs(run.jobs());
+        LOG.info(
+            "{}: {} s, {} server CPU-s, {} client CPU-s",
+            index < 0 ? "Warm-up" : "Run",
+            Report.roundValue(run.seconds()),
+            run.serverCpuSeconds(),
+            run.clientCpuSeconds());
+        if (index >= 0) {
+          runs.add(run);
+        }
+      }
+    }
+    reportRuns(runs, report);
+  }
+
+  private Run measureRun(BenchCluster cluster, Engine engine)
+      throws InterruptedException, TimeoutException {
+    long startFlushedBytes = sumFlushedBytes(cluster);
+    long startStoredBytes = sumStoredBytes(cluster);
+    Duration startServerCpu = cluster.isLocal() ? cluster.getServerCpuTime() : Duration.ZERO;
+    Duration startClientCpu = engine.getCpuTime();
+    long startNanos = System.nanoTime();
+    List<JobRecord> jobs = new ArrayList<>();
+    for (int index = 0; index < shape.getJobsPerRun(); index++) {
+      JobSpec job =
+          JobSpec.ofUniform(
+              Hashing.combine(seed, jobCount++),
+              shape.taskCount,
+              shape.taskCount,
+              byteCount == null ? shape.byteCount : byteCount,
+              taskSlotCount);
+      jobs.add(JobRecord.measureJob(job, System.nanoTime(), engine.runRetainedJob(job)).join());
+    }
+    Duration clientCpu = engine.getCpuTime().minus(startClientCpu);
+    cluster.callServers(Methods.FLUSH);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    Run run =
+        new Run(
+            jobs,
+            jobs.stream()
+                    .mapToLong(job -> job.outcome() == null ? 0 : job.outcome().byteCount())
+                    .sum()
+                / 1e9,
+            seconds,
+            cluster.isLocal()
+                ? cluster.getServerCpuTime().minus(startServerCpu).toMillis() / 1000.0
+                : Double.NaN,
+            clientCpu.toMillis() / 1000.0,
+            (sumFlushedBytes(cluster) - startFlushedBytes) / 1e9);
+    engine.deleteRetainedShuffles();
+    if (cluster.isLocal() && engine instanceof FaroEngine) {
+      Polling.waitUntil(
+          "the deletion of the shuffle",
+          DELETION_TIMEOUT,
+          () -> sumStoredBytes(cluster) - startStoredBytes <= run.gigabytes() * 1e9 / 10);
+    }
+    return run;
+  }
+
+  private void reportRuns(List<Run> runs, Report report) {
+    ToDoubleFunction<Run> rate = run -> run.gigabytes() / run.seconds();
+    ToDoubleFunction<Run> serverCost = run -> run.serverCpuSeconds() / run.gigabytes();
+    report.put("gb_per_s", computeMedian(runs, rate));
+    report.put(
+        "gb_per_s_runs",
+        runs.stream().map(run -> Report.roundValue(rate.applyAsDouble(run))).toList());
+    report.put(
+        "gb_per_s_before_final_flush",
+        computeMedian(
+            runs,
+            run -> run.gigabytes() / run.jobs().stream().mapToDouble(JobRecord::seconds).sum()));
+    Report.Field serverCpu = report.put("server_cpu_s_per_gb", computeMedian(runs, serverCost));
+    report.put(
+        "client_cpu_s_per_gb",
+        computeMedian(runs, run -> run.clientCpuSeconds() / run.gigabytes()));
+    report.put(
+        "flushed_gb_per_gb", computeMedian(runs, run -> run.flushedGigabytes() / run.gigabytes()));
+    Percentiles jobTimes =
+        new Percentiles(
+            runs.stream().flatMap(run -> run.jobs().stream()).mapToDouble(JobRecord::seconds));
+    Report.Field medianJobTime = report.put("job_time_p50_s", jobTimes.getPercentile(50));
+    report.put("job_time_max_s", jobTimes.getPercentile(100));
+    switch (shape) {
+      case LARGE -> serverCpu.expectAtMost(1.5);
+      case TINY -> serverCpu.expectAtMost(2.5);
+      case SMALL -> medianJobTime.expectAtMost(0.03);
+    }
+  }
+
+  private static double computeMedian(List<Run> runs, ToDoubleFunction<Run> getter) {
+    return new Percentiles(runs.stream().mapToDouble(getter)).getPercentile(50);
+  }
+
+  private static long sumFlushedBytes(BenchCluster cluster) {
+    return cluster.getServerLoads().stream().mapToLong(ServerLoad::getFlushedBytes).sum();
+  }
+
+  private static long sumStoredBytes(BenchCluster cluster) {
+    return cluster.getStatus().getServersList().stream()
+        .flatMap(server -> server.getLoad().getDisksList().stream())
+        .mapToLong(disk -> disk.getStoredBytes())
+        .sum();
+  }
+}

@@ -1,0 +1,83 @@
+package io.faro.testing.harness;
+
+import io.faro.core.Address;
+import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.Network;
+import io.faro.transport.net.StreamHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's network that discards arriving bytes and closes their connection. The server has then
+ * applied the requests that the bytes answer, and the client cannot know it.
+ */
+public final class AcknowledgementDroppingNetwork implements Network {
+  /** The challenge and the welcome. */
+  private static final int HANDSHAKE_READ_COUNT = 2;
+
+  private final Network delegate;
+  private final BooleanSupplier dropDecision;
+
+  /** {@code dropDecision} is asked at each arrival after the handshake, on any thread. */
+  public AcknowledgementDroppingNetwork(Network delegate, BooleanSupplier dropDecision) {
+    this.delegate = delegate;
+    this.dropDecision = dropDecision;
+  }
+
+  @Override
+  public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
+    delegate.connect(address, stream -> new DroppingHandler(stream, handlerFactory.apply(stream)));
+  }
+
+  @Override
+  public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
+      throws IOException {
+    return delegate.listen(address, handlerFactory);
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return delegate.getAllocator();
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  private final class DroppingHandler implements StreamHandler {
+    private final ByteStream stream;
+    private final StreamHandler handler;
+    private long readCount;
+    private boolean dropping;
+
+    DroppingHandler(ByteStream stream, StreamHandler handler) {
+      this.stream = stream;
+      this.handler = handler;
+    }
+
+    @Override
+    public void onBytes(ByteBuf bytes) {
+      dropping |= ++readCount > HANDSHAKE_READ_COUNT && dropDecision.getAsBoolean();
+      if (dropping) {
+        stream.close();
+      } else {
+        handler.onBytes(bytes);
+      }
+    }
+
+    @Override
+    public @Nullable ByteBuf acquireReadBuffer() {
+      return handler.acquireReadBuffer();
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      handler.onClosed(reason);
+    }
+  }
+}

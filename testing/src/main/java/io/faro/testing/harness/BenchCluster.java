@@ -1,0 +1,200 @@
+package io.faro.testing.harness;
+
+import com.google.protobuf.MessageLite;
+import io.faro.cli.admin.AdminClient;
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
+import io.faro.cli.local.LocalNode;
+import io.faro.client.ClientOptions;
+import io.faro.core.Address;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Credential;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.auth.SecretFiles;
+import io.faro.transport.net.Tls;
+import io.faro.transport.net.TlsOptions;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.rpc.Method;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The cluster of a scenario: processes that it started, or a running cluster. Thread-safe. */
+public final class BenchCluster implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BenchCluster.class);
+
+  /** It outlasts the flush of a full buffer. */
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
+
+  private final TemporaryDirectory scratchDirectory;
+  private final @Nullable LocalCluster localCluster;
+  private final Map<String, String> clientProperties;
+  private final AdminClient adminClient;
+
+  private BenchCluster(
+      TemporaryDirectory scratchDirectory,
+      @Nullable LocalCluster localCluster,
+      Map<String, String> clientProperties,
+      KeyRing keyRing) {
+    this.scratchDirectory = scratchDirectory;
+    this.localCluster = localCluster;
+    this.clientProperties = clientProperties;
+    Credential credential = keyRing.issue(Principal.of(Role.ADMIN));
+    this.adminClient =
+        new AdminClient(
+            Address.parseList(clientProperties.getOrDefault(ClientOptions.COORDINATORS.key(), "")),
+            () -> credential,
+            createTls(),
+            ADMIN_TIMEOUT);
+  }
+
+  /** Starts a cluster in {@code directory}, or in a temporary one if that is null. */
+  public static BenchCluster start(
+      @Nullable Path directory, Consumer<LocalClusterSpec.Builder> customizer)
+      throws IOException, InterruptedException {
+    TemporaryDirectory scratchDirectory = new TemporaryDirectory();
+    try {
+      LocalClusterSpec.Builder spec =
+          LocalClusterSpec.builder(
+              directory == null ? scratchDirectory.getPath().resolve("cluster") : directory);
+      customizer.accept(spec);
+      LocalCluster cluster = LocalCluster.start(spec.build());
+      LOG.info("{} servers run in {}", cluster.getServers().size(), cluster.getDirectory().path());
+      KeyRing keyRing = KeyRing.load(cluster.getDirectory().getClusterKeyFile());
+      return new BenchCluster(scratchDirectory, cluster, cluster.getClientProperties(), keyRing);
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      scratchDirectory.close();
+      throw e;
+    }
+  }
+
+  /** Uses a running cluster, with credentials that it derives from {@code clusterKeyFile}. */
+  static BenchCluster connect(String coordinators, Path clusterKeyFile, @Nullable Path trustFile)
+      throws IOException {
+    KeyRing keyRing = KeyRing.load(clusterKeyFile);
+    TemporaryDirectory scratchDirectory = new TemporaryDirectory();
+    Path credentialFile = scratchDirectory.getPath().resolve("client.credential");
+    SecretFiles.write(credentialFile, keyRing.issue(Principal.of(Role.CLIENT)).encode());
+    Map<String, String> properties = new LinkedHashMap<>();
+    properties.put(ClientOptions.COORDINATORS.key(), coordinators);
+    properties.put(ClientOptions.CREDENTIAL_FILE.key(), credentialFile.toString());
+    if (trustFile != null) {
+      properties.put(TlsOptions.TRUST_FILE.key(), trustFile.toAbsolutePath().toString());
+    }
+    return new BenchCluster(scratchDirectory, null, properties, keyRing);
+  }
+
+  /** Returns the options that a client connects with, as a new mutable map. */
+  public Map<String, String> getClientProperties() {
+    return new LinkedHashMap<>(clientProperties);
+  }
+
+  /** Returns a new directory that is deleted with this object. */
+  public Path createScratchDirectory() throws IOException {
+    return Files.createTempDirectory(scratchDirectory.getPath(), null);
+  }
+
+  public boolean isLocal() {
+    return localCluster != null;
+  }
+
+  /** Returns the processes, for scenarios that signal them or read their CPU time. */
+  public LocalCluster getLocalCluster() {
+    if (localCluster == null) {
+      throw new IllegalStateException("this scenario controls processes; omit --coordinators");
+    }
+    return localCluster;
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  /** Calls the leading coordinator and waits for its response. */
+  public <Q extends MessageLite, R extends MessageLite> R callAdmin(
+      Method<Q, R> method, Q request) {
+    return adminClient.call(method, request);
+  }
+
+  public ClusterStatus getStatus() {
+    return adminClient.getStatus();
+  }
+
+  /** Calls every server, all at once, and returns the responses in the order of their ids. */
+  public <R extends MessageLite> List<R> callServers(Method<Empty, R> method) {
+    return Parallel.mapAll(getStatus().getServersList(), server -> callServer(server, method));
+  }
+
+  public <R extends MessageLite> R callServer(ServerStatus server, Method<Empty, R> method) {
+    return adminClient.callNode(
+        Address.parse(server.getAddress()), method, Empty.getDefaultInstance());
+  }
+
+  /**
+   * Returns the current load of every server, which the status has only from the last heartbeat.
+   */
+  public List<ServerLoad> getServerLoads() {
+    return callServers(Methods.GET_LOAD);
+  }
+
+  /** Returns the total CPU time of the current server processes. */
+  public Duration getServerCpuTime() {
+    Duration total = Duration.ZERO;
+    for (LocalNode server : getLocalCluster().getServers()) {
+      ProcessHandle process = ProcessHandle.of(server.getPid().orElseThrow()).orElseThrow();
+      total = total.plus(process.info().totalCpuDuration().orElseThrow());
+    }
+    return total;
+  }
+
+  public int getServerId(LocalNode server) {
+    return getStatus().getServersList().stream()
+        .filter(status -> status.getName().equals(server.getName()))
+        .findFirst()
+        .orElseThrow()
+        .getServerId();
+  }
+
+  /** Sends SIGTERM to all of {@code servers} at once, and waits for their exits. */
+  public void terminateServers(List<LocalNode> servers) {
+    Parallel.mapAll(
+        servers,
+        server -> {
+          server.terminate();
+          return server;
+        });
+  }
+
+  public BlockInspector openBlockInspector() {
+    return new BlockInspector(createTls());
+  }
+
+  private Tls createTls() {
+    return Tls.forClient(
+        Optional.ofNullable(clientProperties.get(TlsOptions.TRUST_FILE.key())).map(Path::of));
+  }
+
+  /** Kills the processes that it started. */
+  @Override
+  public void close() {
+    adminClient.close();
+    if (localCluster != null) {
+      localCluster.close();
+    }
+    scratchDirectory.close();
+  }
+}

@@ -1,0 +1,50 @@
+package io.faro.testing.harness;
+
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.ServerStatus;
+import java.util.DoubleSummaryStatistics;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Turns successive cluster statuses into samples. Not thread-safe. */
+public final class FleetSampler {
+  private final Map<Long, ServerLoad> loadsByIncarnation = new HashMap<>();
+  private long pushedBytes;
+  private long fetchedBytes;
+
+  public static double computeDirtyFraction(ServerLoad load) {
+    return (double) load.getDirtyBytes() / Math.max(1, load.getBufferCapacityBytes());
+  }
+
+  public FleetSample takeSample(ClusterStatus status) {
+    DoubleSummaryStatistics dirtyFractions = new DoubleSummaryStatistics();
+    int servingCount = 0;
+    boolean isFirstSample = loadsByIncarnation.isEmpty();
+    for (ServerStatus server : status.getServersList()) {
+      // A new leader has no load for a server until its next heartbeat.
+      if (!server.getLive() || !server.hasLoad()) {
+        continue;
+      }
+      ServerLoad load = server.getLoad();
+      ServerLoad previousLoad = loadsByIncarnation.put(server.getIncarnation(), load);
+      if (previousLoad == null) {
+        previousLoad = isFirstSample ? load : ServerLoad.getDefaultInstance();
+      }
+      pushedBytes += load.getPushedBytes() - previousLoad.getPushedBytes();
+      fetchedBytes += load.getFetchedBytes() - previousLoad.getFetchedBytes();
+      dirtyFractions.accept(computeDirtyFraction(load));
+      servingCount += server.getPhase() == ServerPhase.SERVER_PHASE_SERVING ? 1 : 0;
+    }
+    return new FleetSample(
+        System.currentTimeMillis(),
+        pushedBytes,
+        fetchedBytes,
+        dirtyFractions.getAverage(),
+        Math.max(0, dirtyFractions.getMax()),
+        status.getServersCount(),
+        servingCount,
+        status.getApplicationCount());
+  }
+}
