@@ -2,6 +2,7 @@ package io.faro.storage;
 
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
+import io.faro.storage.format.Formats;
 import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface BlockStore extends AutoCloseable {
   /** The newest disk format that this version reads and writes. */
-  int DISK_FORMAT = 1;
+  int DISK_FORMAT = Formats.VERSION;
 
   /** Events of a store. Methods are called on any thread, with no lock held, and must not block. */
   interface Listener {
@@ -32,6 +33,12 @@ public interface BlockStore extends AutoCloseable {
 
   /** Records the ids from the coordinator in every data directory. Fails if they have others. */
   CompletableFuture<Void> assignIdentity(ServerIdentity identity);
+
+  /** Returns the largest reservation that would succeed. */
+  long getAvailableBytes();
+
+  /** Returns the buffer bytes of an application that are not on disk yet. */
+  long getDirtyBytes(long applicationId);
 
   /** Reserves buffer and disk space for {@code byteCount} bytes of blocks, if both are free. */
   boolean tryReserve(long byteCount);

@@ -1,0 +1,139 @@
+package io.faro.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.faro.core.block.BlockFormat;
+import io.faro.storage.format.RecordHeader;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/** Copies selected blocks out of the buffer or a segment. Thread-safe. */
+final class BlockLoader {
+  /** Reading over a gap of unselected blocks up to this size is cheaper than another read. */
+  private static final int MAX_GAP_BYTES = 16 << 10;
+
+  private static final int MAX_SPAN_BYTES = 1 << 20;
+
+  private final StoreContext context;
+
+  BlockLoader(StoreContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns the selected blocks that are readable and intact, and reports the others.
+   *
+   * @param verifyMemory verify blocks from the buffer too, although their push verified them
+   */
+  ByteBuf load(List<Selection> selections, SegmentFiles files, boolean verifyMemory) {
+    int byteCount = selections.stream().mapToInt(Selection::getByteCount).sum();
+    ByteBuf blocks = context.allocator.directBuffer(byteCount, byteCount);
+    try {
+      ByteBuffer output = blocks.nioBuffer(0, byteCount).slice();
+      int position = 0;
+      for (Selection selection : selections) {
+        try {
+          position = load(selection, files, verifyMemory, output, position);
+        } catch (IOException e) {
+          Damage.markUnreadable(context, selection.source, e.toString());
+        }
+      }
+      return blocks.writerIndex(position).retain();
+    } finally {
+      blocks.release();
+    }
+  }
+
+  /** Copies the intact blocks to {@code start} of {@code output}, and returns their end. */
+  int load(
+      Selection selection, SegmentFiles files, boolean verifyMemory, ByteBuffer output, int start)
+      throws IOException {
+    RunMemory memory = selection.source.memory();
+    if (memory == null) {
+      context.diskReadBytes.add(readSegment(selection, files, output, start) - start);
+      return removeCorrupt(selection, output, start);
+    }
+    int position = start;
+    for (int index = 0; index < selection.size(); index++) {
+      long location = memory.getLocation(selection.getEntryIndex(index));
+      memory.bytes.read((int) (location >>> Integer.SIZE), output, position, (int) location);
+      position += (int) location;
+    }
+    context.memoryReadBytes.add(position - start);
+    return verifyMemory ? removeCorrupt(selection, output, start) : position;
+  }
+
+  private int readSegment(Selection selection, SegmentFiles files, ByteBuffer output, int start)
+      throws IOException {
+    PinnedRun pin = selection.source;
+    Segment segment = requireNonNull(pin.segment());
+    long dataPosition = pin.segmentOffset() + RecordHeader.BYTES + pin.run().indexBytes;
+    int position = start;
+    for (int first = 0; first < selection.size(); ) {
+      int spanStart = selection.getDataOffset(first);
+      int spanEnd = spanStart;
+      int selectedBytes = 0;
+      int end = first;
+      for (; end < selection.size(); end++) {
+        int gap = selection.getDataOffset(end) - spanEnd;
+        boolean contiguous = gap == 0 && selectedBytes == spanEnd - spanStart;
+        if (gap < 0
+            || gap > MAX_GAP_BYTES
+            || (!contiguous && spanEnd - spanStart > MAX_SPAN_BYTES)) {
+          break;
+        }
+        spanEnd += gap + selection.getBlockLength(end);
+        selectedBytes += selection.getBlockLength(end);
+      }
+      int spanBytes = spanEnd - spanStart;
+      if (selectedBytes == spanBytes) {
+        files.read(segment, dataPosition + spanStart, output.slice(position, spanBytes));
+        position += spanBytes;
+      } else {
+        ByteBuf scratch = context.allocator.directBuffer(spanBytes, spanBytes);
+        try {
+          ByteBuffer span = scratch.nioBuffer(0, spanBytes).slice();
+          files.read(segment, dataPosition + spanStart, span);
+          for (int index = first; index < end; index++) {
+            int length = selection.getBlockLength(index);
+            output.put(position, span, selection.getDataOffset(index) - spanStart, length);
+            position += length;
+          }
+        } finally {
+          scratch.release();
+        }
+      }
+      first = end;
+    }
+    return position;
+  }
+
+  private int removeCorrupt(Selection selection, ByteBuffer output, int start) {
+    Run run = selection.source.run();
+    BlockFormat.Checksummer checksummer =
+        new BlockFormat.Checksummer(run.group.shuffle.key, output);
+    BitSet corruptEntries = new BitSet(0);
+    int readOffset = start;
+    int writeOffset = start;
+    for (int index = 0; index < selection.size(); index++) {
+      int length = selection.getBlockLength(index);
+      if (BlockFormat.getBlockLength(output, readOffset) != length
+          || !checksummer.isValid(readOffset, readOffset + length)) {
+        corruptEntries.set(selection.getEntryIndex(index));
+      } else {
+        if (writeOffset != readOffset) {
+          output.put(writeOffset, output.duplicate(), readOffset, length);
+        }
+        writeOffset += length;
+      }
+      readOffset += length;
+    }
+    if (!corruptEntries.isEmpty()) {
+      Damage.markCorrupt(context, run, corruptEntries);
+    }
+    return writeOffset;
+  }
+}

@@ -1,0 +1,120 @@
+package io.faro.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reclaims disk space: deletes segments without live runs, and moves the live runs out of segments
+ * that are mostly dead or on a draining, failed or hung disk. Call it with the store lock held.
+ */
+final class Compactor {
+  private final StoreContext context;
+  private final DiskSet disks;
+  private final BatchWriter writer;
+  private final Checkpointer checkpointer;
+
+  /** One batch at a time leaves most of the bandwidth to flushes and reads. */
+  private boolean relocating;
+
+  Compactor(StoreContext context, DiskSet disks, BatchWriter writer, Checkpointer checkpointer) {
+    this.context = context;
+    this.disks = disks;
+    this.writer = writer;
+    this.checkpointer = checkpointer;
+  }
+
+  void tick() {
+    // The checkpoint of a planned stop is whole only while its segments exist.
+    if (checkpointer.isStopped()) {
+      return;
+    }
+    for (Disk disk : disks.getDisks()) {
+      for (Segment segment : List.copyOf(disk.segments)) {
+        if (segment.runs.isEmpty()
+            && segment.referenceCount == 0
+            && !disk.isFailed()
+            && !disk.isHung()) {
+          delete(segment);
+        }
+      }
+    }
+    relocateNext();
+  }
+
+  private void delete(Segment segment) {
+    Disk disk = segment.disk;
+    disk.idleSegments.remove(segment);
+    segment.referenceCount++;
+    disk.io
+        .maintain(() -> disk.io.delete(segment.file))
+        .whenComplete(
+            (ignored, failure) ->
+                context.lock.run(
+                    () -> {
+                      segment.referenceCount--;
+                      if (failure == null) {
+                        disk.segments.remove(segment);
+                      }
+                    }));
+  }
+
+  private void relocateNext() {
+    if (relocating || checkpointer.isStopped()) {
+      return;
+    }
+    for (Disk disk : disks.getDisks()) {
+      for (Segment segment : disk.segments) {
+        if (needsRelocation(segment) && relocate(segment)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean needsRelocation(Segment segment) {
+    Disk disk = segment.disk;
+    return disk.draining
+        || disk.isHung()
+        || disk.isFailed()
+        || (segment.deadBytes >= 2 * segment.liveBytes
+            && segment.deadBytes >= context.settings.runBytes());
+  }
+
+  private boolean relocate(Segment segment) {
+    List<Run> runs = new ArrayList<>();
+    Disk target = null;
+    long byteCount = 0;
+    for (Run run : segment.runs) {
+      if (run.unreadable) {
+        continue;
+      }
+      byteCount += BatchWriter.getMaxRecordBytes(run);
+      if (target == null) {
+        target = writer.chooseDisk(WriteKind.RELOCATION, byteCount);
+        if (target == null) {
+          return false;
+        }
+      } else if (byteCount > writer.getBatchBytes(target)) {
+        break;
+      }
+      runs.add(run);
+    }
+    if (target == null) {
+      return false;
+    }
+    segment.disk.idleSegments.remove(segment);
+    relocating = true;
+    writer.start(
+        WriteKind.RELOCATION,
+        target,
+        segment.owner,
+        runs,
+        written -> {
+          relocating = false;
+          if (written) {
+            relocateNext();
+          }
+        });
+    return true;
+  }
+}

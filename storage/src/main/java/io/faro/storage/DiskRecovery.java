@@ -1,0 +1,172 @@
+package io.faro.storage;
+
+import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockFormat;
+import io.faro.storage.file.FileAccess.Mode;
+import io.faro.storage.file.FileAccess.OpenFile;
+import io.faro.storage.format.Checkpoint;
+import io.faro.storage.format.Checkpoint.SegmentEntry;
+import io.faro.storage.format.CorruptDataException;
+import io.faro.storage.format.RunDescriptor;
+import io.faro.storage.format.SegmentScanner;
+import io.faro.storage.format.StoredRun;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Reads the state of one disk, on its maintenance thread: its checkpoint, the headers of the runs
+ * written after it, and the blocks of any last batch that is not known to be synced.
+ */
+final class DiskRecovery {
+  private static final BlockFilter ALL_BLOCKS =
+      new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
+
+  /** A run on this disk. */
+  record FoundRun(Segment segment, StoredRun stored, boolean checkpointed) {}
+
+  final Disk disk;
+  final List<Segment> segments = new ArrayList<>();
+  final List<FoundRun> runs = new ArrayList<>();
+  final List<String> problems = new ArrayList<>();
+  Checkpoint checkpoint = Checkpoint.EMPTY;
+
+  /** Every run of the checkpoint lies within an existing segment. */
+  boolean whole = true;
+
+  private final StoreContext context;
+  private boolean scanned;
+
+  private DiskRecovery(StoreContext context, Disk disk) {
+    this.context = context;
+    this.disk = disk;
+  }
+
+  static DiskRecovery read(StoreContext context, Disk disk) throws IOException {
+    DiskRecovery recovery = new DiskRecovery(context, disk);
+    recovery.readCheckpoint();
+    recovery.readSegments();
+    return recovery;
+  }
+
+  private void readCheckpoint() {
+    try {
+      ByteBuffer content = disk.io.readFile(Checkpointer.FILE);
+      if (content != null) {
+        checkpoint = Checkpoint.decode(content);
+      }
+    } catch (IOException e) {
+      problems.add("ignoring the checkpoint in " + disk.directory + ": " + e.getMessage());
+    }
+  }
+
+  private void readSegments() throws IOException {
+    Map<Long, SegmentEntry> entries = new LinkedHashMap<>();
+    checkpoint.segments().forEach(entry -> entries.put(entry.segmentId(), entry));
+    for (String name : disk.io.list()) {
+      OptionalLong id = Segment.parseId(name);
+      if (id.isPresent()) {
+        SegmentEntry entry = entries.remove(id.getAsLong());
+        readSegment(entry != null ? entry : new SegmentEntry(id.getAsLong(), 0, List.of()));
+      }
+    }
+    // After a crash, an absent segment was usually deleted or compacted since the checkpoint.
+    long absentCount = entries.values().stream().filter(entry -> !entry.runs().isEmpty()).count();
+    whole &= absentCount == 0;
+    if (absentCount > 0 && checkpoint.stoppedIncarnation() != 0) {
+      problems.add(absentCount + " segments are missing from " + disk.directory);
+    }
+    if (scanned) {
+      disk.io.syncDirectory();
+    }
+  }
+
+  private void readSegment(SegmentEntry entry) {
+    Segment segment = new Segment(disk, entry.segmentId(), null);
+    segments.add(segment);
+    segment.length = entry.length();
+    long size = Long.MAX_VALUE;
+    try (OpenFile file = disk.io.open(segment.file, Mode.BULK_READ)) {
+      size = file.getSize();
+      if (size > entry.length()) {
+        scan(segment, file, size);
+      }
+      segment.length = size - size % Long.BYTES;
+    } catch (IOException e) {
+      problems.add("cannot scan " + segment.file + ": " + e.getMessage());
+      whole = false;
+      // The reference keeps the file, and its unchanged length makes the next start scan it again.
+      segment.referenceCount++;
+    }
+    int truncatedCount = 0;
+    for (StoredRun run : entry.runs()) {
+      if (run.offset() <= size - run.descriptor().getRecordBytes()) {
+        runs.add(new FoundRun(segment, run, true));
+      } else {
+        truncatedCount++;
+      }
+    }
+    if (truncatedCount > 0) {
+      problems.add(segment.file + " is truncated and lacks " + truncatedCount + " runs");
+      whole = false;
+    }
+  }
+
+  private void scan(Segment segment, OpenFile file, long size) throws IOException {
+    SegmentScanner.Result result = SegmentScanner.scan(file, segment.id, segment.length, size);
+    scanned = true;
+    if (result.corrupt()) {
+      problems.add(segment.file + " has a corrupt record");
+    }
+    boolean unsynced = false;
+    for (StoredRun run : result.runs()) {
+      if (run.offset() < result.durableOffset()) {
+        runs.add(new FoundRun(segment, run, false));
+      } else {
+        verifyTailRun(segment, run);
+        unsynced = true;
+      }
+    }
+    // After a process crash the tail may be only in the page cache, and it is trusted from now on.
+    if (unsynced) {
+      try (OpenFile writable = disk.io.open(segment.file, Mode.WRITE)) {
+        writable.sync();
+      }
+    }
+  }
+
+  /** Keeps a possibly torn run's intact blocks, so that repair sees exactly which are absent. */
+  private void verifyTailRun(Segment segment, StoredRun stored) throws IOException {
+    RunDescriptor descriptor = stored.descriptor();
+    ShuffleKey key = new ShuffleKey(descriptor.applicationId(), descriptor.placement().shuffleId());
+    Group group = new Group(new Shuffle(new Application(), key), descriptor.placement());
+    Run run = new Run(descriptor.runId(), group, descriptor.summary());
+    run.indexBytes = descriptor.indexBytes();
+    run.directoryChecksum = descriptor.directoryChecksum();
+    ByteBuffer blocks =
+        ByteBuffer.allocate(
+            Math.min(
+                descriptor.summary().dataBytes(),
+                BlockFormat.HEADER_BYTES + Limits.MAX_BLOCK_PAYLOAD_BYTES));
+    try (SegmentFiles files = new SegmentFiles()) {
+      PinnedRun pin = PinnedRun.ofSegment(run, segment, stored.offset());
+      IndexSearch index = new IndexSearch(context, new IndexCache(0), files, pin);
+      Selection all = index.select(ALL_BLOCKS, 0, 0, descriptor.summary().blockCount());
+      for (Selection part : all.split(blocks.capacity())) {
+        new BlockLoader(context).load(part, files, true, blocks, 0);
+      }
+    } catch (CorruptDataException e) {
+      return;
+    }
+    if (run.corruptEntries.cardinality() < descriptor.summary().blockCount()) {
+      StoredRun verified = new StoredRun(stored.offset(), descriptor, run.corruptEntries);
+      runs.add(new FoundRun(segment, verified, false));
+    }
+  }
+}

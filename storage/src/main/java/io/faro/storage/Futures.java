@@ -1,0 +1,68 @@
+package io.faro.storage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Combines the futures of several disks or runs. */
+final class Futures {
+  private Futures() {}
+
+  static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /**
+   * Waits for all futures, and returns the values of those that succeeded, in order. The others go
+   * to {@code failureHandler}, which may throw to fail the result.
+   */
+  static <T> CompletableFuture<List<T>> collectSuccesses(
+      List<CompletableFuture<T>> futures, Consumer<StorageException> failureHandler) {
+    return allOf(futures)
+        .handle(
+            (ignored, firstFailure) -> {
+              List<T> values = new ArrayList<>(futures.size());
+              for (CompletableFuture<T> future : futures) {
+                try {
+                  values.add(future.getNow(null));
+                } catch (CompletionException e) {
+                  failureHandler.accept(unwrap(e));
+                }
+              }
+              return values;
+            });
+  }
+
+  /** Waits for all futures, and fails unless one succeeded. */
+  static CompletableFuture<Void> requireAny(List<CompletableFuture<Void>> futures) {
+    List<String> messages = new ArrayList<>();
+    return collectSuccesses(futures, failure -> messages.add(String.valueOf(failure.getMessage())))
+        .thenAccept(
+            values -> {
+              if (values.isEmpty()) {
+                throw new StorageException("no disk is writable: " + messages);
+              }
+            });
+  }
+
+  static void complete(CompletableFuture<Void> future, @Nullable Throwable failure) {
+    if (failure == null) {
+      future.complete(null);
+    } else {
+      future.completeExceptionally(unwrap(failure));
+    }
+  }
+
+  static StorageException unwrap(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException && failure.getCause() != null
+            ? failure.getCause()
+            : failure;
+    return cause instanceof StorageException storageFailure
+        ? storageFailure
+        : new StorageException(cause.toString(), cause);
+  }
+}

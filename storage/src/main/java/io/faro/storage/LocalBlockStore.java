@@ -1,0 +1,321 @@
+package io.faro.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.storage.file.FileAccess;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A block store in an off-heap buffer and in local data directories. */
+public final class LocalBlockStore implements BlockStore {
+  private final StoreContext context;
+  private final StoreLock lock;
+  private final RunBuffer buffer;
+  private final DiskSet disks;
+  private final Flusher flusher;
+  private final Catalog catalog;
+  private final Checkpointer checkpointer;
+  private final Compactor compactor;
+  private final Appender appender;
+  private final Reader reader;
+  private final Recovery recovery;
+  private EventLoop.@Nullable Timer timer;
+  private volatile @Nullable RecoveryResult recoveryResult;
+  private long reservedBytes;
+  private volatile boolean closed;
+
+  private LocalBlockStore(StoreContext context, FileAccess files) {
+    this.context = context;
+    lock = context.lock;
+    buffer = new RunBuffer(context);
+    disks = new DiskSet(context, files);
+    BatchWriter writer = new BatchWriter(context, buffer, disks);
+    flusher = new Flusher(context, buffer, disks, writer);
+    catalog = new Catalog(context, this::releaseRun);
+    checkpointer = new Checkpointer(context, catalog, disks, flusher);
+    compactor = new Compactor(context, disks, writer, checkpointer);
+    appender = new Appender(context, catalog, buffer, flusher, checkpointer);
+    reader = new Reader(context, catalog, buffer);
+    recovery = new Recovery(context, catalog, disks, checkpointer);
+  }
+
+  /**
+   * Locks and recovers the data directories. Fails if none is usable, or if one is locked, belongs
+   * to another server or has a newer format.
+   *
+   * @param allocator for read results and staging; the buffer itself does not come from it
+   */
+  public static CompletableFuture<BlockStore> open(
+      StorageSettings settings,
+      Platform platform,
+      FileAccess files,
+      ByteBufAllocator allocator,
+      Listener listener) {
+    LocalBlockStore store =
+        new LocalBlockStore(new StoreContext(settings, platform, allocator, listener), files);
+    return store
+        .lock
+        .call(store::start)
+        .handle(
+            (result, failure) -> {
+              if (failure != null) {
+                store.close();
+                throw Futures.unwrap(failure);
+              }
+              store.recoveryResult = result;
+              return store;
+            });
+  }
+
+  @Override
+  public RecoveryResult getRecoveryResult() {
+    return requireNonNull(recoveryResult);
+  }
+
+  @Override
+  public CompletableFuture<Void> assignIdentity(ServerIdentity identity) {
+    return callAsync(() -> disks.assignIdentity(identity));
+  }
+
+  @Override
+  public long getAvailableBytes() {
+    return lock.call(
+        () -> {
+          if (!checkpointer.allowsAppends()) {
+            return 0L;
+          }
+          // A ninth of the disk space is left for indexes and padding.
+          long diskBytes = disks.getAdmissibleBytes() / 9 * 8;
+          long limit = Math.min(context.settings.bufferBytes(), diskBytes);
+          return Math.max(0, limit - buffer.getDirtyBytes() - reservedBytes);
+        });
+  }
+
+  @Override
+  public long getDirtyBytes(long applicationId) {
+    return lock.call(() -> catalog.getDirtyBytes(applicationId));
+  }
+
+  @Override
+  public boolean tryReserve(long byteCount) {
+    checkRange(byteCount, Long.MAX_VALUE);
+    return lock.call(
+        () -> {
+          if (!checkpointer.allowsAppends() || byteCount > getAvailableBytes()) {
+            flusher.relieve();
+            return false;
+          }
+          reservedBytes += byteCount;
+          return true;
+        });
+  }
+
+  @Override
+  public void release(long byteCount) {
+    lock.run(
+        () -> {
+          checkRange(byteCount, reservedBytes);
+          reservedBytes -= byteCount;
+        });
+  }
+
+  @Override
+  public AppendResult append(
+      long applicationId, List<Slice> slices, ByteBuffer payload, boolean sync) {
+    return appender.append(applicationId, slices, payload, sync);
+  }
+
+  @Override
+  public CompletableFuture<LocateResult> locate(LocateQuery query) {
+    return closed ? failClosed() : reader.locate(query);
+  }
+
+  @Override
+  public CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries) {
+    return closed ? failClosed() : reader.fetch(shuffle, entries, false);
+  }
+
+  @Override
+  public CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries) {
+    return closed
+        ? failClosed()
+        : reader.fetch(shuffle, entries, true).thenAccept(ByteBuf::release);
+  }
+
+  @Override
+  public void deleteShuffle(ShuffleKey shuffle, long belowAttemptId) {
+    lock.run(() -> catalog.deleteShuffle(shuffle, belowAttemptId));
+    context.reportSpaceFreed();
+  }
+
+  @Override
+  public void deleteApplication(long applicationId) {
+    lock.run(() -> catalog.deleteApplication(applicationId));
+    context.reportSpaceFreed();
+  }
+
+  @Override
+  public List<StoredShuffle> listShuffles() {
+    return lock.call(catalog::listShuffles);
+  }
+
+  @Override
+  public List<StoredGroup> listGroups() {
+    return lock.call(catalog::listGroups);
+  }
+
+  @Override
+  public void clearSingleCopy(StoredGroup group) {
+    lock.run(() -> catalog.clearSingleCopy(group));
+  }
+
+  @Override
+  public boolean dropGroup(StoredGroup group) {
+    boolean dropped = lock.call(() -> catalog.dropGroup(group));
+    context.reportSpaceFreed();
+    return dropped;
+  }
+
+  @Override
+  public CompletableFuture<Void> flush(ShuffleKey shuffle) {
+    return callAsync(() -> flusher.flush(run -> run.group.shuffle.key.equals(shuffle)));
+  }
+
+  @Override
+  public CompletableFuture<Void> flushAll() {
+    return callAsync(() -> flusher.flush(run -> true));
+  }
+
+  @Override
+  public CompletableFuture<Void> stop(long incarnation) {
+    return callAsync(() -> checkpointer.stop(incarnation));
+  }
+
+  @Override
+  public CompletableFuture<Void> resume() {
+    return callAsync(checkpointer::resume);
+  }
+
+  @Override
+  public CompletableFuture<Void> verifyDisks() {
+    return callAsync(
+        () -> {
+          List<Disk> writable = disks.getDisks().stream().filter(Disk::isWritable).toList();
+          if (writable.isEmpty()) {
+            throw new StorageException("no disk is writable: " + disks.describe());
+          }
+          return Futures.allOf(writable.stream().map(Disk::probe).toList());
+        });
+  }
+
+  @Override
+  public List<DiskStatus> listDisks() {
+    return lock.call(() -> disks.getDisks().stream().map(Disk::getStatus).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> drainDisk(Path directory) {
+    return callAsync(() -> disks.drain(directory.toAbsolutePath().normalize()));
+  }
+
+  @Override
+  public CompletableFuture<Void> addDisk(Path directory) {
+    if (!directory.isAbsolute()) {
+      throw new IllegalArgumentException("directory " + directory + " is not an absolute path");
+    }
+    return callAsync(() -> recovery.addDisk(directory.normalize()));
+  }
+
+  @Override
+  public StorageStatistics getStatistics() {
+    return lock.call(
+        () ->
+            new StorageStatistics(
+                context.settings.bufferBytes(),
+                buffer.getPool().getUsedBytes(),
+                buffer.getDirtyBytes(),
+                reservedBytes,
+                getAvailableBytes(),
+                catalog.getStoredBytes(),
+                disks.getBytesPerSecond(),
+                disks.getAdmissibleBytes() > 0,
+                context.appendedBlockCount.sum(),
+                context.flushedBytes.sum(),
+                context.relocatedBytes.sum(),
+                context.memoryReadBytes.sum(),
+                context.diskReadBytes.sum(),
+                context.dataLossCount.sum()));
+  }
+
+  @Override
+  public void close() {
+    lock.run(
+        () -> {
+          closed = true;
+          if (timer != null) {
+            timer.cancel();
+          }
+          checkpointer.close();
+          disks.getDisks().forEach(Disk::close);
+          flusher.failWaiters("the store is closed");
+        });
+  }
+
+  private CompletableFuture<RecoveryResult> start() {
+    timer =
+        context
+            .platform
+            .newEventLoop("storage")
+            .scheduleRepeating(context.settings.maintenanceInterval(), () -> lock.run(this::tick));
+    return recovery.recoverAll();
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    disks.getDisks().forEach(Disk::tick);
+    if (recoveryResult != null) {
+      flusher.tick();
+      compactor.tick();
+      checkpointer.tick();
+    }
+  }
+
+  private void releaseRun(Run run) {
+    flusher.remove(run);
+    buffer.evict(run);
+  }
+
+  /** Starts {@code action} under the lock. Callbacks on the result never run under it. */
+  private CompletableFuture<Void> callAsync(Supplier<CompletableFuture<Void>> action) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    try {
+      lock.call(() -> closed ? LocalBlockStore.<Void>failClosed() : action.get())
+          .whenComplete((ignored, failure) -> lock.defer(() -> Futures.complete(result, failure)));
+    } catch (StorageException e) {
+      result.completeExceptionally(e);
+    }
+    return result;
+  }
+
+  private static <T> CompletableFuture<T> failClosed() {
+    return CompletableFuture.failedFuture(new StorageException("the store is closed"));
+  }
+
+  private static void checkRange(long byteCount, long limit) {
+    if (byteCount < 0 || byteCount > limit) {
+      throw new IllegalArgumentException("byteCount " + byteCount + " is not from 0 to " + limit);
+    }
+  }
+}

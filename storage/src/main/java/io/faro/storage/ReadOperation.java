@@ -1,0 +1,160 @@
+package io.faro.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pinned runs and the two steps of one read: search the indexes, then load blocks. In each
+ * step, the disks work in parallel while the calling thread handles the runs in the buffer. What a
+ * failed or hung disk holds is omitted.
+ */
+final class ReadOperation {
+  /** Searches one run, for at most {@code limit} entries. */
+  interface Searcher {
+    Selection search(IndexSearch index, PinnedRun pin, int limit) throws IOException;
+  }
+
+  private final StoreContext context;
+  private final RunBuffer buffer;
+  private final IndexCache cache;
+  private final List<PinnedRun> pins = new ArrayList<>();
+
+  ReadOperation(StoreContext context, RunBuffer buffer, IndexCache cache) {
+    this.context = context;
+    this.buffer = buffer;
+    this.cache = cache;
+  }
+
+  /** Pins those of {@code runs} that are readable. Call it with the store lock held. */
+  List<PinnedRun> pin(List<Run> runs) {
+    List<PinnedRun> added = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      if (!run.unreadable) {
+        added.add(PinnedRun.pin(run, buffer));
+      }
+    }
+    pins.addAll(added);
+    return added;
+  }
+
+  void unpin() {
+    context.lock.run(() -> pins.forEach(pin -> pin.unpin(buffer)));
+  }
+
+  /**
+   * Returns the nonempty selections by run id. Each disk stops after {@code limit} entries, so only
+   * the first {@code limit} entries of the result have no gaps.
+   */
+  CompletableFuture<List<Selection>> search(List<PinnedRun> runs, int limit, Searcher searcher) {
+    return Futures.allOf(runs.stream().map(PinnedRun::indexed).toList())
+        .thenCompose(
+            ignored ->
+                runByDisk(
+                    runs,
+                    PinnedRun::getDisk,
+                    (part, files) -> searchRuns(part, files, limit, searcher),
+                    abandoned -> {}))
+        .thenApply(
+            parts ->
+                parts.stream()
+                    .flatMap(List::stream)
+                    .sorted(Comparator.comparingLong(selection -> selection.source.run().id))
+                    .toList());
+  }
+
+  CompletableFuture<ByteBuf> load(List<Selection> selections, boolean verifyMemory) {
+    BlockLoader loader = new BlockLoader(context);
+    return runByDisk(
+            selections.stream().filter(selection -> selection.size() > 0).toList(),
+            selection -> selection.source.getDisk(),
+            (part, files) -> loader.load(part, files, verifyMemory),
+            ByteBuf::release)
+        .thenApply(
+            parts ->
+                parts.size() == 1
+                    ? parts.get(0)
+                    : Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new)));
+  }
+
+  private List<Selection> searchRuns(
+      List<PinnedRun> runs, SegmentFiles files, int limit, Searcher searcher) {
+    List<Selection> selections = new ArrayList<>();
+    int remainingCount = limit;
+    for (int index = 0; index < runs.size() && remainingCount > 0; index++) {
+      PinnedRun pin = runs.get(index);
+      try {
+        Selection selection =
+            searcher.search(new IndexSearch(context, cache, files, pin), pin, remainingCount);
+        if (selection.size() > 0) {
+          selections.add(selection);
+          remainingCount -= selection.size();
+        }
+      } catch (IOException e) {
+        Damage.markUnreadable(context, pin, e.toString());
+      }
+    }
+    return selections;
+  }
+
+  /** Applies {@code work} to the items of each disk. {@code discard} gets unused results. */
+  private <I, R> CompletableFuture<List<R>> runByDisk(
+      List<I> items,
+      Function<I, @Nullable Disk> diskOf,
+      BiFunction<List<I>, SegmentFiles, R> work,
+      Consumer<R> discard) {
+    List<I> buffered = new ArrayList<>();
+    Map<Disk, List<I>> stored = new LinkedHashMap<>();
+    for (I item : items) {
+      Disk disk = diskOf.apply(item);
+      (disk == null ? buffered : stored.computeIfAbsent(disk, key -> new ArrayList<>())).add(item);
+    }
+    List<CompletableFuture<R>> results = new ArrayList<>();
+    stored.forEach(
+        (disk, part) -> results.add(submit(disk, files -> work.apply(part, files), discard)));
+    if (!buffered.isEmpty()) {
+      results.add(
+          CompletableFuture.completedFuture(buffered)
+              .thenApply(part -> work.apply(part, new SegmentFiles())));
+    }
+    return Futures.collectSuccesses(
+        results,
+        failure -> {
+          // Without a cause, the disk hung. Anything else is not about the data, so it must not
+          // look like missing blocks.
+          if (failure.getCause() != null) {
+            results.forEach(result -> result.thenAccept(discard));
+            throw failure;
+          }
+        });
+  }
+
+  private static <R> CompletableFuture<R> submit(
+      Disk disk, Function<SegmentFiles, R> work, Consumer<R> discard) {
+    DiskIo.Task<R> task =
+        disk.io.submit(
+            disk.io.readers,
+            () -> {
+              try (SegmentFiles files = new SegmentFiles()) {
+                return work.apply(files);
+              }
+            });
+    return task.result()
+        .whenComplete(
+            (ignored, failure) -> {
+              if (failure != null) {
+                task.finished().thenAccept(discard);
+              }
+            });
+  }
+}

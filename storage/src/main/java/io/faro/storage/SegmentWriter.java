@@ -1,0 +1,136 @@
+package io.faro.storage;
+
+import static io.faro.storage.file.FileAccess.ALIGNMENT;
+import static java.util.Objects.requireNonNull;
+
+import io.faro.storage.file.FileAccess.OpenFile;
+import io.faro.storage.format.RecordHeader;
+import io.faro.storage.format.RunDescriptor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Appends one batch of records to a segment, through an aligned staging buffer. A batch starts and
+ * ends at a multiple of the alignment, so a torn write never touches an earlier batch.
+ */
+final class SegmentWriter {
+  private static final ByteBuffer ZEROS = ByteBuffer.allocate(ALIGNMENT).asReadOnlyBuffer();
+
+  private interface ByteSource {
+    void read(int offset, ByteBuffer destination, int destinationOffset, int length)
+        throws IOException;
+  }
+
+  private final OpenFile file;
+  private final long segmentId;
+  private final long startOffset;
+  private final ByteBuffer staging;
+  private long stagingOffset;
+  private int stagedBytes;
+
+  /** The capacity of {@code staging} is the size of each write. */
+  SegmentWriter(OpenFile file, long segmentId, long startOffset, ByteBuffer staging) {
+    this.file = file;
+    this.segmentId = segmentId;
+    this.startOffset = startOffset;
+    this.staging = staging;
+    this.stagingOffset = startOffset;
+  }
+
+  long getOffset() {
+    return stagingOffset + stagedBytes;
+  }
+
+  /** Appends a run from the buffer, with its blocks in index order. */
+  void appendBuffered(RunDescriptor run, RunMemory memory) throws IOException {
+    appendHeader(new RecordHeader(startOffset, run));
+    ByteSource pages = memory.bytes::read;
+    append(pages, run.summary().dataBytes(), run.indexBytes());
+    for (int entry = 0; entry < run.summary().blockCount(); entry++) {
+      long location = memory.getLocation(entry);
+      int offset = (int) (location >>> Integer.SIZE);
+      int length = (int) location;
+      if (length < staging.capacity() - stagedBytes) {
+        memory.bytes.read(offset, staging, stagedBytes, length);
+        stagedBytes += length;
+      } else {
+        append(pages, offset, length);
+      }
+    }
+    pad(RecordHeader.ALIGNMENT);
+  }
+
+  /** Appends a run from another segment. Its index and blocks keep their checksums. */
+  void appendStored(RunDescriptor run, PinnedRun source, SegmentFiles files, Runnable onReadFailure)
+      throws IOException {
+    appendHeader(new RecordHeader(startOffset, run));
+    Segment segment = requireNonNull(source.segment());
+    append(
+        (offset, destination, destinationOffset, length) -> {
+          try {
+            files.read(
+                segment,
+                source.segmentOffset() + offset,
+                destination.slice(destinationOffset, length));
+          } catch (IOException e) {
+            onReadFailure.run();
+            throw e;
+          }
+        },
+        RecordHeader.BYTES,
+        run.indexBytes() + run.summary().dataBytes());
+    pad(RecordHeader.ALIGNMENT);
+  }
+
+  void sync() throws IOException {
+    finishWrite();
+    file.sync();
+  }
+
+  /** Records that the batch is synced, so that recovery need not read its blocks. */
+  void appendCommitRecord() throws IOException {
+    appendHeader(new RecordHeader(getOffset(), null));
+    finishWrite();
+  }
+
+  private void appendHeader(RecordHeader header) throws IOException {
+    append(header.encode(segmentId, getOffset()), RecordHeader.BYTES);
+  }
+
+  private void pad(int alignment) throws IOException {
+    append(ZEROS, -stagedBytes & (alignment - 1));
+  }
+
+  private void append(ByteBuffer source, int byteCount) throws IOException {
+    append(
+        (offset, destination, destinationOffset, length) ->
+            destination.put(destinationOffset, source, offset, length),
+        0,
+        byteCount);
+  }
+
+  private void append(ByteSource source, int offset, int length) throws IOException {
+    for (int copied = 0; copied < length; ) {
+      int byteCount = Math.min(length - copied, staging.capacity() - stagedBytes);
+      source.read(offset + copied, staging, stagedBytes, byteCount);
+      copied += byteCount;
+      stagedBytes += byteCount;
+      if (stagedBytes == staging.capacity()) {
+        writeStaged();
+      }
+    }
+  }
+
+  private void finishWrite() throws IOException {
+    pad(ALIGNMENT);
+    if (stagedBytes > 0) {
+      writeStaged();
+    }
+  }
+
+  private void writeStaged() throws IOException {
+    file.write(staging.slice(0, stagedBytes), stagingOffset);
+    stagingOffset += stagedBytes;
+    stagedBytes = 0;
+  }
+}

@@ -1,0 +1,105 @@
+package io.faro.storage.format;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/**
+ * What the disk formats share. Each structure starts with an int32 magic number, an int32 CRC32C of
+ * its remaining bytes, and an int8 format version.
+ */
+public final class Formats {
+  public static final int VERSION = 1;
+
+  static final int PREFIX_BYTES = 9;
+  private static final int CHECKSUM_OFFSET = 4;
+  private static final int VERSION_OFFSET = 8;
+
+  private Formats() {}
+
+  /** Returns a buffer that is positioned after the prefix. */
+  static ByteBuffer allocate(int magic, int maxBodyBytes) {
+    return ByteBuffer.allocate(PREFIX_BYTES + maxBodyBytes)
+        .putInt(magic)
+        .putInt(0)
+        .put((byte) VERSION);
+  }
+
+  /** Flips {@code buffer} and stores its checksum. */
+  static ByteBuffer seal(ByteBuffer buffer, int salt) {
+    buffer.flip();
+    return buffer.putInt(CHECKSUM_OFFSET, computeSealChecksum(buffer) ^ salt);
+  }
+
+  /** Checks the prefix of {@code buffer} and applies {@code decoder} to the body. */
+  static <T> T decode(ByteBuffer buffer, int magic, int salt, Function<ByteBuffer, T> decoder)
+      throws CorruptDataException {
+    if (buffer.limit() < PREFIX_BYTES || buffer.getInt(0) != magic) {
+      throw new CorruptDataException("wrong magic number");
+    }
+    if (buffer.getInt(CHECKSUM_OFFSET) != (computeSealChecksum(buffer) ^ salt)) {
+      throw new CorruptDataException("checksum mismatch");
+    }
+    if (buffer.get(VERSION_OFFSET) != VERSION) {
+      throw new UnsupportedFormatException(buffer.get(VERSION_OFFSET));
+    }
+    try {
+      return decoder.apply(buffer.slice(PREFIX_BYTES, buffer.limit() - PREFIX_BYTES));
+    } catch (BufferUnderflowException | IllegalArgumentException e) {
+      throw new CorruptDataException("malformed content: " + e, e);
+    }
+  }
+
+  static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(buffer.slice(offset, length));
+    return (int) crc.getValue();
+  }
+
+  static <T> List<T> getList(ByteBuffer buffer, Function<ByteBuffer, T> elementDecoder) {
+    List<T> elements = new ArrayList<>();
+    for (int count = getLength(buffer); count > 0; count--) {
+      elements.add(elementDecoder.apply(buffer));
+    }
+    return elements;
+  }
+
+  static byte[] getBytes(ByteBuffer buffer) {
+    byte[] bytes = new byte[getLength(buffer)];
+    buffer.get(bytes);
+    return bytes;
+  }
+
+  static void putBytes(ByteBuffer buffer, byte[] bytes) {
+    buffer.putInt(bytes.length).put(bytes);
+  }
+
+  static String getString(ByteBuffer buffer) {
+    return new String(getBytes(buffer), StandardCharsets.UTF_8);
+  }
+
+  static void putString(ByteBuffer buffer, String text) {
+    putBytes(buffer, text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  static void putBoolean(ByteBuffer buffer, boolean value) {
+    buffer.put((byte) (value ? 1 : 0));
+  }
+
+  private static int getLength(ByteBuffer buffer) {
+    int length = buffer.getInt();
+    if (length < 0 || length > buffer.remaining()) {
+      throw new IllegalArgumentException(
+          "length " + length + " is outside the remaining " + buffer.remaining() + " bytes");
+    }
+    return length;
+  }
+
+  private static int computeSealChecksum(ByteBuffer buffer) {
+    return computeChecksum(buffer, VERSION_OFFSET, buffer.limit() - VERSION_OFFSET);
+  }
+}

@@ -1,0 +1,49 @@
+package io.faro.storage.format;
+
+import io.faro.core.Hashing;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The header of a record in a segment. Its checksum is salted with the segment's random id and the
+ * record's offset, so that a scan never takes a block's payload or stale bytes for a header.
+ *
+ * @param durableOffset the segment's runs before this offset were synced before this was written
+ * @param run null in a commit record, which only carries {@code durableOffset}
+ */
+public record RecordHeader(long durableOffset, @Nullable RunDescriptor run) {
+  public static final int BYTES = Formats.PREFIX_BYTES + Long.BYTES + 1 + RunDescriptor.BYTES;
+
+  /** Records start at multiples of this. */
+  public static final int ALIGNMENT = 8;
+
+  static final int MAGIC = 0xFA20_5243;
+
+  /** Returns the length of a run's record: header, index, blocks and padding. */
+  public static int getRecordBytes(int indexBytes, int dataBytes) {
+    return (BYTES + indexBytes + dataBytes + ALIGNMENT - 1) & -ALIGNMENT;
+  }
+
+  public ByteBuffer encode(long segmentId, long offset) {
+    ByteBuffer buffer = Formats.allocate(MAGIC, BYTES - Formats.PREFIX_BYTES);
+    Formats.putBoolean(buffer.putLong(durableOffset), run != null);
+    if (run != null) {
+      run.encode(buffer);
+    }
+    return Formats.seal(buffer.position(BYTES), getSalt(segmentId, offset));
+  }
+
+  static RecordHeader decode(ByteBuffer buffer, long segmentId, long offset)
+      throws CorruptDataException {
+    return Formats.decode(
+        buffer,
+        MAGIC,
+        getSalt(segmentId, offset),
+        body ->
+            new RecordHeader(body.getLong(), body.get() != 0 ? RunDescriptor.decode(body) : null));
+  }
+
+  private static int getSalt(long segmentId, long offset) {
+    return (int) Hashing.combine(segmentId, offset);
+  }
+}

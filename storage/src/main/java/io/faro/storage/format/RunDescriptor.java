@@ -1,0 +1,98 @@
+package io.faro.storage.format;
+
+import io.faro.core.Durability;
+import io.faro.core.placement.GroupPlacement;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Describes a run, in its record header and in checkpoints. */
+public record RunDescriptor(
+    long runId,
+    long applicationId,
+    GroupPlacement placement,
+    boolean singleCopy,
+    RunSummary summary,
+    int indexBytes,
+    int directoryChecksum) {
+  /** A locate cursor holds a run id and an entry index. */
+  public static final long MAX_RUN_ID = 1L << 41;
+
+  static final int BYTES = 86;
+  private static final int MAX_DATA_BYTES = 1 << 30;
+
+  /** Returns the length of the run's record: header, index, blocks and padding. */
+  public int getRecordBytes() {
+    return RecordHeader.getRecordBytes(indexBytes, summary.dataBytes());
+  }
+
+  void encode(ByteBuffer buffer) {
+    buffer.putLong(runId).putLong(applicationId).putInt(placement.shuffleId());
+    buffer.putInt(placement.startPartition()).putInt(placement.endPartition());
+    buffer.put((byte) placement.splitLevel()).putShort((short) placement.slot());
+    List<Integer> pinnedIds = placement.pinnedServerIds();
+    buffer.put((byte) pinnedIds.size());
+    for (int index = 0; index < GroupPlacement.PRIMARY_CANDIDATE_COUNT; index++) {
+      buffer.putInt(index < pinnedIds.size() ? pinnedIds.get(index) : 0);
+    }
+    Formats.putBoolean(buffer, placement.durability() == Durability.DISK);
+    Formats.putBoolean(buffer, singleCopy);
+    buffer.putInt(summary.blockCount()).putInt(summary.dataBytes());
+    buffer.putInt(summary.minPartition()).putInt(summary.maxPartition());
+    buffer.putLong(summary.minAttemptId()).putLong(summary.maxAttemptId());
+    buffer.putInt(indexBytes).putInt(directoryChecksum);
+  }
+
+  static RunDescriptor decode(ByteBuffer buffer) {
+    RunDescriptor run =
+        new RunDescriptor(
+            buffer.getLong(),
+            buffer.getLong(),
+            decodePlacement(buffer),
+            buffer.get() != 0,
+            new RunSummary(
+                buffer.getInt(),
+                buffer.getInt(),
+                buffer.getInt(),
+                buffer.getInt(),
+                buffer.getLong(),
+                buffer.getLong()),
+            buffer.getInt(),
+            buffer.getInt());
+    int blockCount = run.summary.blockCount();
+    checkRange("runId", run.runId, 1, MAX_RUN_ID);
+    checkRange("blockCount", blockCount, 1, RunSummary.MAX_BLOCKS);
+    checkRange("dataBytes", run.summary.dataBytes(), blockCount, MAX_DATA_BYTES);
+    checkRange(
+        "indexBytes",
+        run.indexBytes,
+        IndexDirectory.getByteCount(blockCount),
+        IndexEncoder.getMaxBytes(blockCount));
+    return run;
+  }
+
+  private static GroupPlacement decodePlacement(ByteBuffer buffer) {
+    int shuffleId = buffer.getInt();
+    int startPartition = buffer.getInt();
+    int endPartition = buffer.getInt();
+    int splitLevel = buffer.get();
+    int slot = buffer.getShort();
+    int pinnedCount = buffer.get();
+    List<Integer> pinnedIds = new ArrayList<>();
+    for (int index = 0; index < GroupPlacement.PRIMARY_CANDIDATE_COUNT; index++) {
+      int serverId = buffer.getInt();
+      if (index < pinnedCount) {
+        pinnedIds.add(serverId);
+      }
+    }
+    Durability durability = buffer.get() != 0 ? Durability.DISK : Durability.REPLICATED;
+    return new GroupPlacement(
+        shuffleId, startPartition, endPartition, splitLevel, slot, pinnedIds, durability);
+  }
+
+  private static void checkRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(name + " " + value + " is not from " + min + " to " + max);
+    }
+  }
+}

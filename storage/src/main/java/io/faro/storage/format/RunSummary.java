@@ -1,0 +1,24 @@
+package io.faro.storage.format;
+
+/** The size and the inclusive key ranges of some blocks. {@code dataBytes} includes headers. */
+public record RunSummary(
+    int blockCount,
+    int dataBytes,
+    int minPartition,
+    int maxPartition,
+    long minAttemptId,
+    long maxAttemptId) {
+  /** The largest block count of a run. It bounds the heap that sorting one takes. */
+  public static final int MAX_BLOCKS = 1 << 20;
+
+  /** Returns the summary of these blocks and {@code other} together. */
+  public RunSummary merge(RunSummary other) {
+    return new RunSummary(
+        blockCount + other.blockCount,
+        dataBytes + other.dataBytes,
+        Math.min(minPartition, other.minPartition),
+        Math.max(maxPartition, other.maxPartition),
+        Math.min(minAttemptId, other.minAttemptId),
+        Math.max(maxAttemptId, other.maxAttemptId));
+  }
+}

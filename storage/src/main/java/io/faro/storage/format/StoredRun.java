@@ -1,0 +1,11 @@
+package io.faro.storage.format;
+
+import java.util.BitSet;
+
+/**
+ * A run in a segment.
+ *
+ * @param offset of its record
+ * @param corruptEntries the index entries whose blocks are known to be corrupt; never modified
+ */
+public record StoredRun(long offset, RunDescriptor descriptor, BitSet corruptEntries) {}

@@ -1,0 +1,15 @@
+package io.faro.storage.format;
+
+/** An intact file has a format that this version cannot read. The store must not modify it. */
+public final class UnsupportedFormatException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  UnsupportedFormatException(int version) {
+    super(
+        "found disk format "
+            + version
+            + ", but this version reads only format "
+            + Formats.VERSION
+            + "; start the version that wrote the data");
+  }
+}
