@@ -22,5 +22,9 @@
       <groupId>io.faro</groupId>
       <artifactId>faro-transport</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,180 @@
+package io.faro.server;
+
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.CoordinatorClient;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RegisterServerResponse;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Registers a server and sends its heartbeats, one at a time. Confined to the control loop. */
+final class CoordinatorLink {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
+  private static final Duration REGISTER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Short, so that a request that is retried through a failover does not report stale state. */
+  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
+
+  /** The server's side of the exchange. Called on the control loop. */
+  interface Handler {
+    RegisterServerRequest newRegistration();
+
+    /** Adopts the assigned identity. Heartbeats start when the future completes. */
+    CompletableFuture<Void> onRegistered(RegisterServerResponse response);
+
+    HeartbeatRequest newHeartbeat(boolean withInventory);
+
+    void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response);
+
+    /** The cluster has removed this server, or it is of another cluster. Nothing more is sent. */
+    void onRefused(RpcException refusal);
+  }
+
+  private final EventLoop loop;
+  private final CoordinatorClient coordinator;
+  private final Duration interval;
+  private final Handler handler;
+  private CompletableFuture<Void> nextExchange = new CompletableFuture<>();
+  private EventLoop.@Nullable Timer timer;
+  private boolean running;
+  private boolean registered;
+  private boolean inFlight;
+  private boolean resendAtOnce;
+  private boolean inventoryRequested;
+  private boolean reachable = true;
+
+  CoordinatorLink(RpcClient client, EventLoop loop, ServerSettings settings, Handler handler) {
+    this.loop = loop;
+    this.interval = settings.heartbeatInterval();
+    this.handler = handler;
+    this.coordinator =
+        new CoordinatorClient(
+            client,
+            loop,
+            settings.coordinators(),
+            Methods.HEARTBEAT_REQUESTED.newListener(empty -> loop.execute(this::sendHeartbeat)));
+  }
+
+  void start() {
+    running = true;
+    send();
+  }
+
+  /**
+   * Sends the current state without waiting for the interval. The future completes when that
+   * heartbeat is answered or has failed, and at once if no coordinator is known to be reachable.
+   */
+  CompletableFuture<Void> sendHeartbeat() {
+    if (!running) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<Void> exchange = nextExchange;
+    if (inFlight) {
+      resendAtOnce = true;
+    } else {
+      send();
+    }
+    return isReachable() ? exchange : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns whether the server is registered and its last request was answered. */
+  boolean isReachable() {
+    return registered && reachable;
+  }
+
+  void close() {
+    running = false;
+    cancelTimer();
+    coordinator.close();
+  }
+
+  private void send() {
+    cancelTimer();
+    inFlight = true;
+    resendAtOnce = false;
+    CompletableFuture<Void> exchange = nextExchange;
+    nextExchange = new CompletableFuture<>();
+    (registered ? exchangeHeartbeat() : register())
+        .whenCompleteAsync(
+            (result, failure) -> {
+              finishExchange(failure);
+              exchange.complete(null);
+            },
+            loop);
+  }
+
+  private CompletableFuture<Void> register() {
+    return coordinator
+        .call(Methods.REGISTER_SERVER, handler.newRegistration(), REGISTER_TIMEOUT)
+        .thenCompose(handler::onRegistered)
+        .thenRunAsync(
+            () -> {
+              registered = true;
+              resendAtOnce = true;
+            },
+            loop);
+  }
+
+  private CompletableFuture<Void> exchangeHeartbeat() {
+    HeartbeatRequest request = handler.newHeartbeat(inventoryRequested);
+    return coordinator
+        .call(Methods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
+        .thenAccept(
+            response -> {
+              inventoryRequested = response.getSendInventory();
+              resendAtOnce |= inventoryRequested && !request.hasInventory();
+              if (running) {
+                handler.onHeartbeatResponse(request, response);
+              }
+            });
+  }
+
+  private void finishExchange(@Nullable Throwable failure) {
+    inFlight = false;
+    if (running && failure != null) {
+      onFailure(RpcException.from(failure));
+    } else if (running && !reachable) {
+      reachable = true;
+      LOG.info("The coordinator at {} answers again", coordinator.getLeaderAddress());
+    }
+    if (!running) {
+      nextExchange.complete(null);
+    } else if (resendAtOnce) {
+      send();
+    } else {
+      timer = loop.schedule(interval, this::send);
+    }
+  }
+
+  private void onFailure(RpcException failure) {
+    if (failure.getCode() == ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
+      close();
+      handler.onRefused(failure);
+    } else if (failure.getCode() == ErrorCode.ERROR_CODE_NOT_FOUND && registered) {
+      registered = false;
+    } else {
+      // The call has already backed off for its whole timeout.
+      resendAtOnce |= failure.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE;
+      if (reachable) {
+        reachable = false;
+        LOG.warn("Retrying a failed coordinator request: {}", failure.getMessage());
+      }
+    }
+  }
+
+  private void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.faro.server;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** The value of each {@link Counter}. Thread-safe. */
+public final class Counters {
+  private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal never leaves this object.
+  void add(Counter counter, long amount) {
+    values.addAndGet(counter.ordinal(), amount);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The ordinal never leaves this object.
+  public long get(Counter counter) {
+    return values.get(counter.ordinal());
+  }
+}

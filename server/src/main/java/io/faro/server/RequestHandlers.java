@@ -1,0 +1,121 @@
+package io.faro.server;
+
+import com.google.protobuf.ByteString;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.runtime.Platform;
+import io.faro.server.flow.HotGroupDetector;
+import io.faro.server.repair.RepairService;
+import io.faro.storage.BlockStore;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.ClusterMapRequest;
+import io.faro.transport.proto.ClusterMapResponse;
+import io.faro.transport.proto.DiskRequest;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.VerifyRequest;
+import io.faro.transport.proto.WaitReport;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.RpcService;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+
+/** The request handlers of one server, and the state that they share. Thread-safe. */
+final class RequestHandlers {
+  private record EncodedMap(long version, ByteString memberList) {}
+
+  final PhaseState phase = new PhaseState();
+  final ApplicationTable applications;
+  final HotGroupDetector hotGroups;
+  final PushService pushes;
+  final ReadService reads;
+  final RpcService service;
+
+  private final BlockStore store;
+  private final long incarnation;
+  private volatile EncodedMap encodedMap = new EncodedMap(0, ByteString.EMPTY);
+
+  RequestHandlers(
+      Platform platform,
+      ServerSettings settings,
+      long incarnation,
+      BlockStore store,
+      RepairService repair,
+      Counters counters) {
+    this.store = store;
+    this.incarnation = incarnation;
+    this.applications = new ApplicationTable(store);
+    this.hotGroups = new HotGroupDetector(settings.hotGroupBytes());
+    this.pushes =
+        new PushService(platform, store, phase, applications, hotGroups, repair, counters);
+    this.reads =
+        new ReadService(platform, store, phase, applications, counters, settings.readBufferBytes());
+    this.service =
+        new RpcService()
+            .handleWithPayload(Methods.PUSH, pushes::admitPush)
+            .handle(Methods.ACQUIRE_CREDIT, pushes::acquireCredit)
+            .handle(Methods.LOCATE, reads::locate)
+            .handle(Methods.FETCH, reads::fetch)
+            .handle(Methods.REPORT_CORRUPTION, reads::checkReportedBlocks)
+            .handle(Methods.REPORT_WAITS, this::recordWaits)
+            .handle(Methods.GET_PHASE, call -> call.respond(phase.toNotice()))
+            .handle(Methods.GET_CLUSTER_MAP, this::getClusterMap)
+            .handle(Methods.VERIFY, this::verify)
+            .handle(Methods.FLUSH, call -> answer(call, store.flushAll()))
+            .handle(Methods.DRAIN_DISK, call -> answer(call, store.drainDisk(getDirectory(call))))
+            .handle(Methods.ADD_DISK, call -> answer(call, store.addDisk(getDirectory(call))));
+  }
+
+  /** Sets the map that clients get when they refresh addresses without a coordinator. */
+  void setClusterMap(ClusterMap map) {
+    encodedMap = new EncodedMap(map.getVersion(), ProtoConversions.encodeClusterMap(map));
+  }
+
+  private void getClusterMap(Call<ClusterMapRequest, ClusterMapResponse> call) {
+    EncodedMap current = encodedMap;
+    call.respond(
+        current.version > call.getRequest().getKnownVersion()
+            ? ClusterMapResponse.newBuilder().setMemberList(current.memberList).build()
+            : ClusterMapResponse.getDefaultInstance());
+  }
+
+  private void recordWaits(Call<WaitReport, Empty> call) {
+    WaitReport report = call.getRequest();
+    applications.authorize(call, report.getApplicationId());
+    applications.addWaitTimes(report.getApplicationId(), report.getWaitTimes());
+    call.respond(Empty.getDefaultInstance());
+  }
+
+  private void verify(Call<VerifyRequest, Empty> call) {
+    if (call.getRequest().getIncarnation() != incarnation) {
+      throw new RpcException(
+          ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+          "expected incarnation %x, but this is %x"
+              .formatted(call.getRequest().getIncarnation(), incarnation));
+    }
+    answer(call, store.verifyDisks());
+  }
+
+  private static Path getDirectory(Call<DiskRequest, Empty> call) {
+    Path directory = Path.of(call.getRequest().getPath());
+    if (!directory.isAbsolute()) {
+      throw new IllegalArgumentException("expected an absolute path, got '" + directory + "'");
+    }
+    return directory.normalize();
+  }
+
+  /** Answers an operator's or coordinator's request, which is not retried after a failure. */
+  private static void answer(Call<?, Empty> call, CompletableFuture<Void> operation) {
+    operation.whenComplete(
+        (ignored, failure) -> {
+          if (failure == null) {
+            call.respond(Empty.getDefaultInstance());
+          } else {
+            call.fail(
+                new RpcException(
+                    ErrorCode.ERROR_CODE_FAILED_PRECONDITION, Failures.describe(failure)));
+          }
+        });
+  }
+}

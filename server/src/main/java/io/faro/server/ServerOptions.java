@@ -1,0 +1,208 @@
+package io.faro.server;
+
+import io.faro.core.Address;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.config.Option;
+import io.faro.core.config.Values;
+import io.faro.storage.StorageSettings;
+import io.faro.transport.net.TlsOptions;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The options of a server process. */
+public final class ServerOptions {
+  static final long DEFAULT_HOT_GROUP_BYTES = 64L << 30;
+  static final long DEFAULT_REPAIR_BYTES_PER_SECOND = 200L << 20;
+
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "[::]");
+
+  public static final Option<String> NAME =
+      new Option<>(
+          "name",
+          ServerOptions::parseLabel,
+          null,
+          "Unique, stable name. A server that returns with empty disks gets its id back by name."
+              + " Default: the host name.");
+
+  public static final Option<String> RACK =
+      new Option<>(
+          "rack",
+          ServerOptions::parseLabel,
+          null,
+          "Rack of this server, which the coordinator uses to assign its upgrade domain.");
+
+  public static final Option<List<Address>> COORDINATORS =
+      new Option<>(
+          "coordinators",
+          Address::parseList,
+          null,
+          "Addresses of the coordinators, as `host:port,...`. Required.");
+
+  public static final Option<Path> CLUSTER_KEY_FILE =
+      new Option<>(
+          "cluster-key-file",
+          Values::parsePath,
+          null,
+          "File of the cluster's secret keys. Required. Reloaded when it changes.");
+
+  public static final Option<Address> LISTEN_ADDRESS =
+      new Option<>(
+          "listen-address",
+          Address::parse,
+          "127.0.0.1:9400",
+          "Address to bind for pushes and reads.");
+
+  public static final Option<Address> ADVERTISED_ADDRESS =
+      new Option<>(
+          "advertised-address",
+          Address::parse,
+          null,
+          "Address that clients and peers connect to. Default: `listen-address`. Required if that"
+              + " is a wildcard address.");
+
+  public static final Option<Address> HTTP_ADDRESS =
+      new Option<>(
+          "http-address",
+          Address::parse,
+          null,
+          "Address to bind for `/health`, `/ready` and `/metrics`. Default: no HTTP endpoint.");
+
+  public static final Option<List<Path>> DATA_DIRS =
+      new Option<>(
+          "data-dirs",
+          Values.newListParser(Values::parsePath),
+          null,
+          "Data directories, one for each disk, separated by commas. Required.");
+
+  public static final Option<Long> BUFFER_SIZE =
+      new Option<>(
+          "buffer-size",
+          newSizeParser("16m"),
+          "256m",
+          "Off-heap memory for blocks, at least 16m. Reads in progress use a quarter as much again"
+              + " (32m to 1g).");
+
+  public static final Option<Boolean> DIRECT_IO =
+      new Option<>(
+          "direct-io",
+          Values::parseBoolean,
+          "true",
+          "Whether segments bypass the page cache, where the file system supports it.");
+
+  public static final Option<Long> HOT_GROUP_SIZE =
+      new Option<>(
+          "hot-group-size",
+          newSizeParser("1m"),
+          (DEFAULT_HOT_GROUP_BYTES >> 30) + "g",
+          "Bytes of one partition group on this server from which writers spread it over more"
+              + " servers. An overloaded server splits its busiest groups earlier.");
+
+  public static final Option<Long> REPAIR_RATE =
+      new Option<>(
+          "repair-rate",
+          newSizeParser("64k"),
+          (DEFAULT_REPAIR_BYTES_PER_SECOND >> 20) + "m",
+          "Most bytes per second that repair and decommission send. They also stay under half of"
+              + " the measured disk bandwidth.");
+
+  public static final List<Option<?>> ALL =
+      Stream.concat(
+              Stream.<Option<?>>of(
+                  NAME,
+                  RACK,
+                  COORDINATORS,
+                  CLUSTER_KEY_FILE,
+                  LISTEN_ADDRESS,
+                  ADVERTISED_ADDRESS,
+                  HTTP_ADDRESS,
+                  DATA_DIRS,
+                  BUFFER_SIZE,
+                  DIRECT_IO,
+                  HOT_GROUP_SIZE,
+                  REPAIR_RATE),
+              TlsOptions.ALL.stream())
+          .toList();
+
+  private ServerOptions() {}
+
+  /**
+   * Returns the settings of {@code configuration}.
+   *
+   * @throws ConfigurationException if a required option is missing or options conflict
+   */
+  public static ServerSettings toSettings(Configuration configuration) {
+    ServerSettings defaults =
+        ServerSettings.of(
+            configuration.find(NAME).orElseGet(ServerOptions::getHostName),
+            configuration.get(LISTEN_ADDRESS),
+            configuration.get(COORDINATORS),
+            toStorageSettings(configuration));
+    Address advertisedAddress = configuration.find(ADVERTISED_ADDRESS).orElse(null);
+    String host = (advertisedAddress == null ? defaults.listenAddress() : advertisedAddress).host();
+    if (WILDCARD_HOSTS.contains(host)) {
+      throw new ConfigurationException(
+          "clients cannot connect to " + host + "; set 'advertised-address' to host:port");
+    }
+    return new ServerSettings(
+        defaults.name(),
+        configuration.find(RACK).orElse(""),
+        defaults.version(),
+        defaults.listenAddress(),
+        advertisedAddress,
+        configuration
+            .find(HTTP_ADDRESS)
+            .map(
+                http ->
+                    WILDCARD_HOSTS.contains(http.host()) ? new Address(host, http.port()) : http)
+            .map(Address::toString)
+            .orElse(""),
+        defaults.coordinators(),
+        defaults.storage(),
+        defaults.readBufferBytes(),
+        configuration.get(HOT_GROUP_SIZE),
+        configuration.get(REPAIR_RATE),
+        defaults.repairBatchBytes(),
+        defaults.heartbeatInterval());
+  }
+
+  private static StorageSettings toStorageSettings(Configuration configuration) {
+    List<Path> directories = configuration.get(DATA_DIRS);
+    try {
+      return StorageSettings.of(directories, configuration.get(BUFFER_SIZE));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigurationException("option 'data-dirs': " + e.getMessage(), e);
+    }
+  }
+
+  private static String getHostName() {
+    try {
+      return InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      throw new ConfigurationException("the host name does not resolve; set option 'name'", e);
+    }
+  }
+
+  private static String parseLabel(String text) {
+    if (!text.matches("[\\w./:-]{1,253}")) {
+      throw new IllegalArgumentException(
+          "expected 1 to 253 letters, digits or characters of '_./:-', got '" + text + "'");
+    }
+    return text;
+  }
+
+  private static Function<String, Long> newSizeParser(String minimum) {
+    return text -> {
+      long byteCount = Values.parseSize(text);
+      if (byteCount < Values.parseSize(minimum)) {
+        throw new IllegalArgumentException("expected at least " + minimum + ", got '" + text + "'");
+      }
+      return byteCount;
+    };
+  }
+}

@@ -1,0 +1,143 @@
+package io.faro.server;
+
+import io.faro.core.Address;
+import io.faro.core.NodeLifecycle;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.LocalFileAccess;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.ReloadingValue;
+import io.faro.transport.http.HttpEndpoint;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Network;
+import io.faro.transport.net.Tls;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a {@link ShuffleServer} as the only job of a JVM. */
+public final class ServerProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerProcess.class);
+  private static final int MAX_IO_THREADS = 16;
+
+  private final Configuration configuration;
+  private final NodeLifecycle lifecycle;
+  private final CompletableFuture<Void> stopSignal = new CompletableFuture<>();
+  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+
+  private ServerProcess(Configuration configuration, NodeLifecycle lifecycle) {
+    this.configuration = configuration;
+    this.lifecycle = lifecycle;
+  }
+
+  /**
+   * Serves until a drain order or SIGTERM has completed a planned stop, and returns one of the exit
+   * codes of {@link NodeLifecycle}. The caller then exits the JVM with it.
+   *
+   * @param configuration of {@link ServerOptions#ALL}
+   */
+  public static int run(Configuration configuration, NodeLifecycle lifecycle) {
+    return run(configuration, UnaryOperator.identity(), UnaryOperator.identity(), lifecycle);
+  }
+
+  /** As {@link #run(Configuration, NodeLifecycle)}, with decorated files and connections. */
+  public static int run(
+      Configuration configuration,
+      UnaryOperator<FileAccess> fileDecorator,
+      UnaryOperator<Network> networkDecorator,
+      NodeLifecycle lifecycle) {
+    ServerProcess process = new ServerProcess(configuration, lifecycle);
+    Runtime.getRuntime().addShutdownHook(new Thread(process::stopAndHalt, "faro-stop"));
+    try {
+      process.exitCode.complete(process.serve(fileDecorator, networkDecorator));
+    } catch (ConfigurationException e) {
+      LOG.error("Invalid configuration: {}", e.getMessage());
+      process.exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
+    } catch (IOException | CompletionException e) {
+      LOG.error("The server cannot run: {}", Failures.describe(e));
+      LOG.debug("Stack trace", e);
+    } finally {
+      process.exitCode.complete(NodeLifecycle.EXIT_FAILED);
+    }
+    return process.exitCode.join();
+  }
+
+  private int serve(
+      UnaryOperator<FileAccess> fileDecorator, UnaryOperator<Network> networkDecorator)
+      throws IOException {
+    ServerSettings settings = ServerOptions.toSettings(configuration);
+    Supplier<KeyRing> keyRing =
+        ReloadingValue.of(configuration.get(ServerOptions.CLUSTER_KEY_FILE), KeyRing::load);
+    Tls tls = Tls.forNode(configuration);
+    Platform platform = new SystemPlatform(this::onTaskFailure);
+    NettyNetwork network =
+        new NettyNetwork(Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()), tls);
+    FileAccess files = new LocalFileAccess(configuration.get(ServerOptions.DIRECT_IO));
+    ShuffleServer server =
+        ShuffleServer.start(
+                settings,
+                platform,
+                networkDecorator.apply(network),
+                fileDecorator.apply(files),
+                keyRing)
+            .join();
+    stopSignal.thenRun(server::requestStop);
+    startHttpEndpoint(server, platform, network, keyRing);
+    CompletableFuture<Termination> terminated = server.getTerminationFuture();
+    CompletableFuture.anyOf(server.getReadyFuture(), terminated).join();
+    if (server.getReadyFuture().isDone()) {
+      lifecycle.onReady();
+    }
+    Termination termination = terminated.join();
+    if (!termination.refusal().isEmpty()) {
+      return NodeLifecycle.EXIT_REMOVED;
+    }
+    if (!termination.targetVersion().isEmpty()) {
+      lifecycle.onUpgrade(termination.targetVersion());
+    }
+    LOG.info("Stopped");
+    return NodeLifecycle.EXIT_STOPPED;
+  }
+
+  /** The server may already hold acknowledged blocks, so a failure stops it as planned. */
+  private void startHttpEndpoint(
+      ShuffleServer server, Platform platform, NettyNetwork network, Supplier<KeyRing> keyRing) {
+    Optional<Address> address = configuration.find(ServerOptions.HTTP_ADDRESS);
+    if (address.isEmpty()) {
+      return;
+    }
+    try {
+      HttpEndpoint.listen(network, address.get(), keyRing, ServerRoutes.create(server, platform));
+    } catch (IOException e) {
+      server.requestStop();
+      server.getTerminationFuture().join();
+      throw new CompletionException(new UncheckedIOException(e.getMessage(), e));
+    }
+  }
+
+  /** After an error such as a full heap, no state can be trusted: crash, and let repair work. */
+  private void onTaskFailure(Thread thread, Throwable failure) {
+    try {
+      LOG.error("A task on thread {} failed", thread.getName(), failure);
+    } finally {
+      if (failure instanceof Error) {
+        Runtime.getRuntime().halt(NodeLifecycle.EXIT_FAILED);
+      }
+    }
+  }
+
+  /** Runs on SIGTERM or SIGINT. Without the halt, the exit code would be that of the signal. */
+  private void stopAndHalt() {
+    stopSignal.complete(null);
+    Runtime.getRuntime().halt(exitCode.join());
+  }
+}

@@ -1,0 +1,65 @@
+package io.faro.server;
+
+import io.faro.core.runtime.Platform;
+import io.faro.transport.http.HttpRoute;
+import io.faro.transport.http.HttpRoute.Response;
+import io.faro.transport.proto.ServerPhase;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The HTTP resources of a server. */
+final class ServerRoutes {
+  private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+
+  private final ShuffleServer server;
+  private final Executor scrapeExecutor;
+
+  /** Created by the first scrape, because loading its classes would delay the start. */
+  private @Nullable ServerMetrics metrics;
+
+  private ServerRoutes(ShuffleServer server, Platform platform) {
+    this.server = server;
+    this.scrapeExecutor = platform.newBlockingExecutor("metrics", 1);
+  }
+
+  static List<HttpRoute> create(ShuffleServer server, Platform platform) {
+    ServerRoutes routes = new ServerRoutes(server, platform);
+    return List.of(
+        new HttpRoute("/health", false, () -> routes.reportPhase(phase -> true)),
+        new HttpRoute(
+            "/ready",
+            false,
+            () ->
+                routes.reportPhase(
+                    phase ->
+                        phase == ServerPhase.SERVER_PHASE_SERVING
+                            || phase == ServerPhase.SERVER_PHASE_DRAINING)),
+        new HttpRoute("/metrics", true, routes::scrape));
+  }
+
+  private CompletableFuture<Response> reportPhase(Predicate<ServerPhase> isSuccess) {
+    return server
+        .getStatus()
+        .thenApply(
+            status ->
+                Response.ofText(
+                    isSuccess.test(status.phase()) ? 200 : 503,
+                    ServerStatus.toLabel(status.phase()) + "\n"));
+  }
+
+  private CompletableFuture<Response> scrape() {
+    return server
+        .getStatus()
+        .thenApplyAsync(
+            status -> {
+              if (metrics == null) {
+                metrics = new ServerMetrics(status);
+              }
+              return new Response(200, METRICS_CONTENT_TYPE, metrics.render(status));
+            },
+            scrapeExecutor);
+  }
+}

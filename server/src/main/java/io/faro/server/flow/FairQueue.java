@@ -1,0 +1,84 @@
+package io.faro.server.flow;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Requests that wait for memory. The application that uses the least memory is served first, and
+ * each application's requests in arrival order. Not thread-safe.
+ */
+final class FairQueue<T> {
+  private final Map<Long, ArrayDeque<T>> queuesByApplication = new LinkedHashMap<>();
+  private final LongUnaryOperator usedBytesByApplication;
+  private int size;
+
+  FairQueue(LongUnaryOperator usedBytesByApplication) {
+    this.usedBytesByApplication = usedBytesByApplication;
+  }
+
+  void add(long applicationId, T request) {
+    queuesByApplication.computeIfAbsent(applicationId, id -> new ArrayDeque<>()).add(request);
+    size++;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** Returns whether a new request of {@code applicationId} would be the next to be served. */
+  boolean isFirst(long applicationId) {
+    return size == 0
+        || usedBytesByApplication.applyAsLong(applicationId)
+            < usedBytesByApplication.applyAsLong(findNextApplication());
+  }
+
+  /** Removes and returns the next request if {@code admission} accepts it. */
+  @Nullable T pollIf(Predicate<T> admission) {
+    if (size == 0) {
+      return null;
+    }
+    long applicationId = findNextApplication();
+    ArrayDeque<T> queue = queuesByApplication.get(applicationId);
+    if (queue == null || !admission.test(queue.getFirst())) {
+      return null;
+    }
+    T request = queue.removeFirst();
+    size--;
+    // Reinsertion gives round robin among applications with equal usage.
+    queuesByApplication.remove(applicationId);
+    if (!queue.isEmpty()) {
+      queuesByApplication.put(applicationId, queue);
+    }
+    return request;
+  }
+
+  /** Removes and returns the requests that match {@code filter}. */
+  List<T> removeAll(Predicate<T> filter) {
+    List<T> removed = new ArrayList<>();
+    for (ArrayDeque<T> queue : queuesByApplication.values()) {
+      queue.removeIf(request -> filter.test(request) && removed.add(request));
+    }
+    queuesByApplication.values().removeIf(ArrayDeque::isEmpty);
+    size -= removed.size();
+    return removed;
+  }
+
+  private long findNextApplication() {
+    long nextId = 0;
+    long leastBytes = Long.MAX_VALUE;
+    for (long applicationId : queuesByApplication.keySet()) {
+      long usedBytes = usedBytesByApplication.applyAsLong(applicationId);
+      if (usedBytes < leastBytes) {
+        leastBytes = usedBytes;
+        nextId = applicationId;
+      }
+    }
+    return nextId;
+  }
+}

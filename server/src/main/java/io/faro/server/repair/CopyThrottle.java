@@ -1,0 +1,44 @@
+package io.faro.server.repair;
+
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+
+/** Paces and counts the bytes that repair sends. Confined to the repair loop. */
+final class CopyThrottle {
+  private final Platform platform;
+  private final EventLoop loop;
+  private final LongSupplier bytesPerSecond;
+  private final LongConsumer copiedBytesCounter;
+  private long nextStartNanos;
+
+  CopyThrottle(
+      Platform platform,
+      EventLoop loop,
+      LongSupplier bytesPerSecond,
+      LongConsumer copiedBytesCounter) {
+    this.platform = platform;
+    this.loop = loop;
+    this.bytesPerSecond = bytesPerSecond;
+    this.copiedBytesCounter = copiedBytesCounter;
+    this.nextStartNanos = platform.getNanoTime();
+  }
+
+  /** Completes on the loop when {@code byteCount} bytes may be sent. */
+  CompletableFuture<Void> acquire(int byteCount) {
+    long nowNanos = platform.getNanoTime();
+    long delayNanos = Math.max(0, nextStartNanos - nowNanos);
+    nextStartNanos =
+        nowNanos + delayNanos + byteCount * 1_000_000_000L / bytesPerSecond.getAsLong();
+    CompletableFuture<Void> permitted = new CompletableFuture<>();
+    loop.schedule(Duration.ofNanos(delayNanos), () -> permitted.complete(null));
+    return permitted;
+  }
+
+  void recordCopied(int byteCount) {
+    copiedBytesCounter.accept(byteCount);
+  }
+}

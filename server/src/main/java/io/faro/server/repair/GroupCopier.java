@@ -1,0 +1,158 @@
+package io.faro.server.repair;
+
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.EventLoop;
+import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.storage.BlockStore;
+import io.faro.storage.LocateQuery;
+import io.faro.storage.StoredGroup;
+import io.faro.transport.rpc.RpcException;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One pass over a group: for each page of the local index, finds the peers' copies and pushes the
+ * missing ones. Confined to the repair loop.
+ */
+final class GroupCopier {
+  /** What the passes of one server share. */
+  record Context(
+      BlockStore store, PeerClient peers, CopyThrottle throttle, EventLoop loop, int batchBytes) {}
+
+  private final Context context;
+  private final StoredGroup group;
+  private final Goal goal;
+  private final boolean leaving;
+  private String lastProblem = "no live server in another domain";
+
+  /**
+   * Prepares a pass.
+   *
+   * @param leaving whether this server's copies are about to disappear; a peer that is itself
+   *     stopping then does not count, or two servers could each rely on the other
+   */
+  GroupCopier(Context context, StoredGroup group, Goal goal, boolean leaving) {
+    this.context = context;
+    this.group = group;
+    this.goal = goal;
+    this.leaving = leaving;
+  }
+
+  /** Completes when every block that the store had at the start meets the goal. */
+  CompletableFuture<Void> run() {
+    return goal.copyCount() == 0 ? CompletableFuture.completedFuture(null) : copyFrom(0);
+  }
+
+  private CompletableFuture<Void> copyFrom(long cursor) {
+    List<Integer> range =
+        List.of(group.placement().startPartition(), group.placement().endPartition());
+    return context
+        .store
+        .locate(new LocateQuery(group.getShuffle(), range, AttemptSet.ALL, 0, cursor))
+        .thenComposeAsync(
+            page -> {
+              page.inlineBlocks().release();
+              CompletableFuture<Void> copied =
+                  copyPage(new CopyLedger(page.entries(), group.placement(), goal.copyCount()));
+              return page.nextCursor() == 0
+                  ? copied
+                  : copied.thenCompose(ignored -> copyFrom(page.nextCursor()));
+            },
+            context.loop);
+  }
+
+  private CompletableFuture<Void> copyPage(CopyLedger ledger) {
+    return tryPeers(ledger, peer -> findCopies(peer, ledger))
+        .thenCompose(ignored -> tryPeers(ledger, peer -> pushMissing(peer, ledger)))
+        .thenRun(
+            () -> {
+              if (!ledger.isComplete()) {
+                throw new IllegalStateException(lastProblem);
+              }
+            });
+  }
+
+  /** Applies {@code step} to the peers in order until the ledger is complete. Never fails. */
+  private CompletableFuture<Void> tryPeers(
+      CopyLedger ledger, Function<Member, CompletableFuture<Void>> step) {
+    return runInSequence(
+        goal.peers().iterator(),
+        peer ->
+            ledger.isComplete()
+                ? CompletableFuture.completedFuture(null)
+                : step.apply(peer).exceptionallyAsync(this::recordProblem, context.loop));
+  }
+
+  private Void recordProblem(Throwable failure) {
+    lastProblem = RpcException.from(failure).getError().getMessage();
+    return null;
+  }
+
+  private CompletableFuture<Void> findCopies(Member peer, CopyLedger ledger) {
+    List<BlockIndex> pages = new ArrayList<>();
+    return context
+        .peers
+        .listBlocks(
+            peer,
+            group,
+            ledger.getIncompleteAttempts(),
+            page -> pages.add(ledger.filterIncomplete(page)))
+        .thenComposeAsync(
+            ignored ->
+                leaving
+                    ? context.peers.checkServing(peer)
+                    : CompletableFuture.completedFuture(null),
+            context.loop)
+        .thenRun(() -> pages.forEach(page -> ledger.recordCopies(peer.domain(), page)));
+  }
+
+  private CompletableFuture<Void> pushMissing(Member peer, CopyLedger ledger) {
+    // The check avoids reading a batch for a peer that would reject it.
+    return context
+        .peers
+        .checkServing(peer)
+        .thenCompose(
+            ignored ->
+                runInSequence(
+                    ledger.listMissing(peer.domain(), context.batchBytes).iterator(),
+                    batch ->
+                        context
+                            .store
+                            .fetch(group.getShuffle(), batch)
+                            .thenComposeAsync(
+                                blocks -> pushBlocks(peer, blocks, ledger), context.loop)));
+  }
+
+  private CompletableFuture<Void> pushBlocks(Member peer, ByteBuf blocks, CopyLedger ledger) {
+    int byteCount = blocks.readableBytes();
+    if (byteCount == 0) {
+      blocks.release();
+      lastProblem = "blocks were deleted or became unreadable";
+      return CompletableFuture.completedFuture(null);
+    }
+    return context
+        .throttle
+        .acquire(byteCount)
+        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync()))
+        .thenRun(
+            () -> {
+              context.throttle.recordCopied(byteCount);
+              ledger.recordCopies(peer.domain(), blocks.nioBuffer());
+            })
+        .whenComplete((ignored, failure) -> blocks.release());
+  }
+
+  private <T> CompletableFuture<Void> runInSequence(
+      Iterator<T> items, Function<T, CompletableFuture<Void>> step) {
+    return items.hasNext()
+        ? step.apply(items.next())
+            .thenComposeAsync(ignored -> runInSequence(items, step), context.loop)
+        : CompletableFuture.completedFuture(null);
+  }
+}

@@ -1,0 +1,163 @@
+package io.faro.server.repair;
+
+import com.google.protobuf.ByteString;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.EventLoop;
+import io.faro.storage.StoredGroup;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.CreditRequest;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushSlice;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.rpc.ConnectionPool;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcException;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** The requests that repair sends to other servers. Confined to the repair loop. */
+final class PeerClient implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
+
+  /** Without it, every group would wait for its own connection timeout. */
+  private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
+
+  private final EventLoop loop;
+  private final ConnectionPool pool;
+  private final Map<Member, Throwable> recentConnectFailures = new HashMap<>();
+
+  PeerClient(RpcClient client, EventLoop loop) {
+    this.loop = loop;
+    this.pool = new ConnectionPool(client, loop, Notification.Listener.NONE);
+  }
+
+  /**
+   * Passes each page of the peer's blocks of {@code group} and {@code attempts} to {@code sink}.
+   */
+  CompletableFuture<Void> listBlocks(
+      Member peer, StoredGroup group, AttemptSet attempts, Consumer<BlockIndex> sink) {
+    LocateRequest request =
+        LocateRequest.newBuilder()
+            .setApplicationId(group.applicationId())
+            .setShuffleId(group.placement().shuffleId())
+            .addPartitionRanges(group.placement().startPartition())
+            .addPartitionRanges(group.placement().endPartition())
+            .setAttempts(ByteString.copyFrom(attempts.encode()))
+            .build();
+    return connect(peer).thenCompose(connection -> listPages(connection, request, sink));
+  }
+
+  /** Fails unless {@code peer} takes writes, and so will flush what it holds before it stops. */
+  CompletableFuture<Void> checkServing(Member peer) {
+    return connect(peer)
+        .thenCompose(
+            connection ->
+                connection.call(Methods.GET_PHASE, Empty.getDefaultInstance(), REQUEST_TIMEOUT))
+        .thenAcceptAsync(
+            notice -> {
+              if (notice.getPhase() != ServerPhase.SERVER_PHASE_SERVING) {
+                throw newFailure(peer, "is in " + notice.getPhase());
+              }
+            },
+            loop);
+  }
+
+  /** Stores {@code blocks} on {@code peer}. The caller keeps them until the future completes. */
+  CompletableFuture<Void> push(Member peer, StoredGroup group, ByteBuf blocks, boolean sync) {
+    CreditRequest creditRequest =
+        CreditRequest.newBuilder()
+            .setApplicationId(group.applicationId())
+            .setByteCount(blocks.readableBytes())
+            .build();
+    PushRequest.Builder request =
+        PushRequest.newBuilder()
+            .setApplicationId(group.applicationId())
+            .setSync(sync)
+            .addSlices(
+                PushSlice.newBuilder()
+                    .setPlacement(ProtoConversions.toProto(group.placement()))
+                    .setByteCount(blocks.readableBytes()));
+    return connect(peer)
+        .thenCompose(
+            connection ->
+                connection
+                    .call(Methods.ACQUIRE_CREDIT, creditRequest, REQUEST_TIMEOUT)
+                    .thenCompose(
+                        credit ->
+                            connection.call(
+                                Methods.PUSH,
+                                request.setCreditId(credit.getCreditId()).build(),
+                                blocks.retainedDuplicate(),
+                                REQUEST_TIMEOUT)))
+        .thenAcceptAsync(
+            reply -> {
+              reply.payload().release();
+              if (reply.response().getDeletedSliceIndexesCount() > 0) {
+                throw newFailure(peer, "has deleted some of the attempts");
+              }
+            },
+            loop);
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private CompletableFuture<Void> listPages(
+      RpcConnection connection, LocateRequest request, Consumer<BlockIndex> sink) {
+    return connection
+        .call(Methods.LOCATE, request, REQUEST_TIMEOUT)
+        .thenComposeAsync(
+            page -> {
+              sink.accept(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+              return page.getNextCursor() <= request.getCursor()
+                  ? CompletableFuture.completedFuture(null)
+                  : listPages(
+                      connection,
+                      request.toBuilder().setCursor(page.getNextCursor()).build(),
+                      sink);
+            },
+            loop);
+  }
+
+  private CompletableFuture<RpcConnection> connect(Member peer) {
+    Throwable recentFailure = recentConnectFailures.get(peer);
+    if (recentFailure != null) {
+      return CompletableFuture.failedFuture(recentFailure);
+    }
+    return pool.getConnection(peer.address())
+        .thenApply(
+            connection -> {
+              if (connection.getServerId() != peer.serverId()) {
+                throw newFailure(peer, "was replaced by server " + connection.getServerId());
+              }
+              return connection;
+            })
+        .whenCompleteAsync(
+            (connection, failure) -> {
+              if (failure != null && recentConnectFailures.putIfAbsent(peer, failure) == null) {
+                loop.schedule(RECONNECT_DELAY, () -> recentConnectFailures.remove(peer));
+              }
+            },
+            loop);
+  }
+
+  private static RpcException newFailure(Member peer, String problem) {
+    return new RpcException(
+        ErrorCode.ERROR_CODE_UNAVAILABLE,
+        "server " + peer.serverId() + " at " + peer.address() + " " + problem);
+  }
+}

@@ -1,0 +1,242 @@
+package io.faro.server.repair;
+
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.server.repair.RepairQueue.Pass;
+import io.faro.storage.BlockStore;
+import io.faro.storage.Slice;
+import io.faro.storage.StoredGroup;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores the copies of this server's blocks after a loss elsewhere, and copies all of them away
+ * for a decommission or a failed flush. Thread-safe; the work runs on a loop of its own, so that
+ * comparing large indexes delays no heartbeat. See journal/repair.md.
+ */
+public final class RepairService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
+  private static final int MAX_CONCURRENT_PASSES = 4;
+  private static final Duration SCAN_DELAY = Duration.ofMillis(250);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
+  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
+
+  /** The rate limit and the size of one push. */
+  public record Settings(long maxBytesPerSecond, int batchBytes) {}
+
+  /**
+   * A consistent view of the remaining work.
+   *
+   * @param clusterMap the map that {@code pendingBytes} accounts for; empty if there is none yet
+   * @param leaving whether {@code pendingBytes} assumes that this server's copies disappear
+   */
+  public record Progress(ClusterMap clusterMap, long pendingBytes, boolean leaving) {}
+
+  private final BlockStore store;
+  private final EventLoop loop;
+  private final GroupCopier.Context context;
+  private final RepairQueue queue;
+  private final Runnable onSettled;
+  private final AtomicBoolean scanScheduled = new AtomicBoolean();
+
+  /** Bytes that need a copy and were appended after the last scan. */
+  private final AtomicLong unscannedBytes = new AtomicLong();
+
+  private volatile Progress progress;
+  private volatile int serverId;
+  private volatile boolean leaving;
+  private ClusterMap clusterMap = ClusterMap.EMPTY;
+  private boolean evacuating;
+  private int runningPassCount;
+  private boolean warningSuppressed;
+  private boolean closed;
+
+  /**
+   * Creates the service, which starts with the first {@link #updateClusterMap}.
+   *
+   * @param accountedMap the map of a {@link Progress} without pending bytes before the last planned
+   *     stop; if null, every group is checked
+   * @param onSettled called when the pending bytes become zero or nonzero, or the map changes
+   */
+  public RepairService(
+      RpcClient client,
+      BlockStore store,
+      Settings settings,
+      @Nullable ClusterMap accountedMap,
+      LongConsumer copiedBytesCounter,
+      Runnable onSettled) {
+    Platform platform = client.platform();
+    this.store = store;
+    this.loop = platform.newEventLoop("repair");
+    this.queue = new RepairQueue(accountedMap);
+    this.onSettled = onSettled;
+    this.progress = new Progress(accountedMap == null ? ClusterMap.EMPTY : accountedMap, 0, false);
+    CopyThrottle throttle =
+        new CopyThrottle(
+            platform, loop, () -> computeRate(settings.maxBytesPerSecond()), copiedBytesCounter);
+    this.context =
+        new GroupCopier.Context(
+            store, new PeerClient(client, loop), throttle, loop, settings.batchBytes());
+  }
+
+  public void updateClusterMap(ClusterMap map, int ownServerId) {
+    loop.execute(
+        () -> {
+          clusterMap = map;
+          serverId = ownServerId;
+          scan();
+        });
+  }
+
+  /** Starts or stops copying every block away, as for a decommission. */
+  public void setEvacuating(boolean evacuate) {
+    loop.execute(
+        () -> {
+          if (evacuating != evacuate) {
+            evacuating = evacuate;
+            scan();
+          }
+        });
+  }
+
+  /** Notes a stored slice. It is cheap for the usual slice, which needs no further copy. */
+  public void recordAppend(Slice slice, boolean singleCopy) {
+    boolean needsCopy = singleCopy || leaving;
+    if (needsCopy) {
+      unscannedBytes.addAndGet(slice.byteCount());
+    }
+    if (needsCopy || !slice.placement().pinnedServerIds().contains(serverId)) {
+      scheduleScan();
+    }
+  }
+
+  public Progress getProgress() {
+    // A scan publishes its progress before it subtracts from unscannedBytes.
+    long recentBytes = unscannedBytes.get();
+    Progress scanned = progress;
+    return new Progress(scanned.clusterMap, scanned.pendingBytes + recentBytes, scanned.leaving);
+  }
+
+  @Override
+  public void close() {
+    context.peers().close();
+    loop.execute(() -> closed = true);
+  }
+
+  private void scheduleScan() {
+    if (!scanScheduled.get() && scanScheduled.compareAndSet(false, true)) {
+      loop.schedule(
+          SCAN_DELAY,
+          () -> {
+            scanScheduled.set(false);
+            scan();
+          });
+    }
+  }
+
+  private void scan() {
+    Member self = clusterMap.findMember(serverId);
+    if (self == null || closed) {
+      return;
+    }
+    leaving = evacuating || self.status() == Member.Status.DECOMMISSIONING;
+    long scannedBytes = unscannedBytes.get();
+    // The remaining copy is safe from a second crash as soon as it is on disk.
+    queue.update(store.listGroups(), clusterMap, serverId, leaving).stream()
+        .map(StoredGroup::getShuffle)
+        .distinct()
+        .forEach(store::flush);
+    publishProgress();
+    if (scannedBytes > 0 && unscannedBytes.addAndGet(-scannedBytes) + progress.pendingBytes == 0) {
+      onSettled.run();
+    }
+    startPasses();
+  }
+
+  private void startPasses() {
+    Member self = clusterMap.findMember(serverId);
+    while (self != null && !closed && runningPassCount < MAX_CONCURRENT_PASSES) {
+      Pass pass = queue.startPass();
+      if (pass == null) {
+        return;
+      }
+      runningPassCount++;
+      copyGroup(pass.group(), self)
+          .whenCompleteAsync((ignored, failure) -> finishPass(pass, failure), loop);
+    }
+  }
+
+  private CompletableFuture<Void> copyGroup(StoredGroup group, Member self) {
+    RepairPolicy.Goal goal =
+        RepairPolicy.computeGoal(
+            RepairQueue.computeOrder(group, clusterMap),
+            self,
+            group.placement().durability(),
+            leaving);
+    return goal.copyCount() > 0 && goal.peers().isEmpty()
+        ? CompletableFuture.failedFuture(
+            new IllegalArgumentException("no live server in another domain"))
+        : new GroupCopier(context, group, goal, leaving).run();
+  }
+
+  private void finishPass(Pass pass, @Nullable Throwable failure) {
+    runningPassCount--;
+    if (failure == null) {
+      store.clearSingleCopy(pass.group());
+      queue.finishPass(pass);
+      publishProgress();
+    } else {
+      warn(pass.group(), failure);
+      loop.schedule(
+          RETRY_DELAY,
+          () -> {
+            queue.releasePass(pass);
+            scheduleScan();
+          });
+    }
+    startPasses();
+  }
+
+  private void publishProgress() {
+    Progress previous = progress;
+    progress = new Progress(clusterMap, queue.getPendingBytes(), leaving);
+    boolean flipped = (previous.pendingBytes == 0) != (progress.pendingBytes == 0);
+    if (flipped) {
+      LOG.info("Bytes of groups that wait for a repair: {}", progress.pendingBytes);
+    }
+    if (flipped || previous.clusterMap.getVersion() != clusterMap.getVersion()) {
+      onSettled.run();
+    }
+  }
+
+  private void warn(StoredGroup group, Throwable failure) {
+    if (!warningSuppressed) {
+      warningSuppressed = true;
+      loop.schedule(MIN_WARNING_INTERVAL, () -> warningSuppressed = false);
+      LOG.warn(
+          "Retrying the repair of application {}, {}: {}",
+          group.applicationId(),
+          group.placement(),
+          RpcException.from(failure).getMessage());
+    }
+  }
+
+  /** Peers have disks like this server's, so its bandwidth bounds what they can absorb. */
+  private long computeRate(long maxBytesPerSecond) {
+    long diskBytesPerSecond = store.getStatistics().diskBytesPerSecond();
+    return diskBytesPerSecond <= 0
+        ? maxBytesPerSecond
+        : Math.min(maxBytesPerSecond, Math.max(MIN_BYTES_PER_SECOND, diskBytesPerSecond / 2));
+  }
+}

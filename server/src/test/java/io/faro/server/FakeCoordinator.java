@@ -1,0 +1,131 @@
+package io.faro.server;
+
+import io.faro.core.Address;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.net.Network;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RegisterServerResponse;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.RpcServer;
+import io.faro.transport.rpc.RpcService;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Answers registrations and heartbeats as a test directs. A server's name is its id and domain. */
+final class FakeCoordinator implements AutoCloseable {
+  private final Map<Integer, Member> members = new TreeMap<>();
+  private final Map<Integer, RegisterServerRequest> registrations = new HashMap<>();
+  private final Map<Integer, HeartbeatRequest> heartbeats = new HashMap<>();
+  private final Map<Integer, HeartbeatResponse> orders = new HashMap<>();
+  private final RpcServer server;
+  private final Address address;
+  private long mapVersion;
+
+  FakeCoordinator(Platform platform, Network network, KeyRing keyRing) throws IOException {
+    RpcService service =
+        new RpcService()
+            .handle(Methods.REGISTER_SERVER, this::register)
+            .handle(Methods.HEARTBEAT, this::answerHeartbeat);
+    server = new RpcServer(platform, network, () -> keyRing, service);
+    address = server.listen(new Address("127.0.0.1", 0));
+  }
+
+  Address getAddress() {
+    return address;
+  }
+
+  /** Sets the fields that every later heartbeat response to {@code serverId} carries. */
+  synchronized void setOrders(int serverId, HeartbeatResponse.Builder response) {
+    orders.put(serverId, response.build());
+    requestHeartbeats();
+  }
+
+  synchronized void setStatus(int serverId, Member.Status status) {
+    Member member = members.get(serverId);
+    putMember(new Member(serverId, member.address(), serverId, status, member.repairEpoch()));
+  }
+
+  synchronized void remove(int serverId) {
+    members.remove(serverId);
+    mapVersion++;
+  }
+
+  synchronized RegisterServerRequest getRegistration(int serverId) {
+    return registrations.get(serverId);
+  }
+
+  synchronized HeartbeatRequest getHeartbeat(int serverId) {
+    return heartbeats.getOrDefault(serverId, HeartbeatRequest.getDefaultInstance());
+  }
+
+  synchronized boolean knowsCurrentMap(int serverId) {
+    return getHeartbeat(serverId).getKnownMapVersion() == mapVersion;
+  }
+
+  synchronized boolean isFullyReplicated(int serverId) {
+    return knowsCurrentMap(serverId) && getHeartbeat(serverId).getUnderReplicatedBytes() == 0;
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+
+  private synchronized void register(Call<RegisterServerRequest, RegisterServerResponse> call) {
+    RegisterServerRequest request = call.getRequest();
+    int serverId = Integer.parseInt(request.getName());
+    RegisterServerRequest previous = registrations.put(serverId, request);
+    long repairEpoch = previous == null ? 0 : members.get(serverId).repairEpoch();
+    if (previous != null && previous.getIncarnation() != request.getRecoveredIncarnation()) {
+      repairEpoch++;
+    }
+    heartbeats.remove(serverId);
+    Address serverAddress = Address.parse(request.getAddress());
+    putMember(new Member(serverId, serverAddress, serverId, Member.Status.ACTIVE, repairEpoch));
+    call.respond(
+        RegisterServerResponse.newBuilder().setClusterId("test").setServerId(serverId).build());
+  }
+
+  private synchronized void answerHeartbeat(Call<HeartbeatRequest, HeartbeatResponse> call) {
+    HeartbeatRequest request = call.getRequest();
+    int serverId = request.getServerId();
+    Member member = members.get(serverId);
+    if (member == null) {
+      throw new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the server was removed");
+    }
+    if (request.getLossCount() > getHeartbeat(serverId).getLossCount()) {
+      putMember(
+          new Member(
+              serverId, member.address(), serverId, member.status(), member.repairEpoch() + 1));
+    }
+    heartbeats.put(serverId, request);
+    call.respond(
+        orders.getOrDefault(serverId, HeartbeatResponse.getDefaultInstance()).toBuilder()
+            .setMemberList(
+                ProtoConversions.encodeClusterMap(new ClusterMap(mapVersion, members.values())))
+            .setSendInventory(true)
+            .build());
+  }
+
+  private void putMember(Member member) {
+    members.put(member.serverId(), member);
+    mapVersion++;
+    requestHeartbeats();
+  }
+
+  private void requestHeartbeats() {
+    server.broadcast(Methods.HEARTBEAT_REQUESTED, Empty.getDefaultInstance());
+  }
+}

@@ -1,0 +1,153 @@
+package io.faro.server;
+
+import static io.faro.server.TestCluster.DISK_GROUP;
+import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.assertFailsWith;
+import static io.faro.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.placement.Member;
+import io.faro.transport.proto.ErrorCode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RepairTest extends ClusterFixture {
+  @Test
+  void copiesOnlyTheDeadServersBlocksToTheNextCandidate() {
+    cluster.startServers(4);
+    pushCopies(1, 1, 2);
+    pushCopies(2, 1, 4);
+
+    markDead(2);
+    waitUntilReplicated(1, 4);
+
+    assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
+    assertThat(cluster.connect(4).readAttempts()).containsExactly(2L);
+  }
+
+  @Test
+  void refillsAServerThatReturnsWithAnEmptyDisk() {
+    cluster.startServers(3);
+    for (long attemptId = 0; attemptId < 20; attemptId++) {
+      pushCopies(attemptId, 1, 2);
+    }
+
+    cluster.crash(2);
+    cluster.start(2, directory.resolve("empty"));
+    waitUntilReplicated(1);
+
+    assertThat(cluster.connect(2).readAttempts()).hasSize(20);
+    assertThat(cluster.connect(3).readAttempts()).isEmpty();
+  }
+
+  @Test
+  void repairsALossThatHappenedDuringItsOwnRestart() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+
+    cluster.stop(1);
+    markDead(2);
+    cluster.start(1);
+    waitUntilReplicated(1);
+
+    assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
+  void plannedRestartStartsNoRepair() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+
+    cluster.stop(1);
+    cluster.start(1);
+    waitUntilReplicated(1, 2);
+
+    assertThat(cluster.getStatus(1).requestCounts()).containsEntry("locate", 0L);
+    assertThat(cluster.getStatus(2).requestCounts()).containsEntry("locate", 0L);
+  }
+
+  @Test
+  void reportsASingleCopyWriteUntilASecondServerHasItAcrossACrash() {
+    cluster.startServers(1);
+    TestClient client = cluster.connect(1);
+
+    client.push(client.newPush(REPLICATED_GROUP).setSync(true), client.newBlock(1));
+    assertThat(cluster.getStatus(1).underReplicatedBytes()).isPositive();
+    cluster.crash(1);
+    cluster.start(1);
+    waitUntil(() -> coordinator.knowsCurrentMap(1));
+    assertThat(coordinator.isFullyReplicated(1)).isFalse();
+
+    cluster.start(2);
+    waitUntilReplicated(1);
+    assertThat(cluster.connect(2).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
+  void restoresABlockThatWasCorruptOnDisk() throws IOException {
+    cluster.startServers(2);
+    pushCopies(1, 1, 2);
+    cluster.stop(1);
+    try (Stream<Path> files = Files.list(cluster.getDirectory(1))) {
+      Path segment = files.filter(f -> f.toString().endsWith(".segment")).findAny().orElseThrow();
+      byte[] content = Files.readAllBytes(segment);
+      content[content.length / 2] ^= 1;
+      Files.write(segment, content);
+    }
+    cluster.start(1);
+    TestClient client = cluster.connect(1);
+
+    assertThat(client.readAttempts()).isEmpty();
+    waitUntil(() -> client.readAttempts().contains(1L));
+  }
+
+  @Test
+  void decommissionLeavesTwoCopiesOnOtherServers() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+
+    coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    waitUntilReplicated(1);
+
+    assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
+    assertFailsWith(ErrorCode.ERROR_CODE_SPLIT, () -> cluster.connect(1).push(REPLICATED_GROUP, 2));
+  }
+
+  @Test
+  void diskDurabilityIsCopiedOnceAndOnlyByADecommission() {
+    cluster.startServers(4);
+    TestClient client = cluster.connect(1);
+    client.push(client.newPush(DISK_GROUP).setSync(true), client.newBlock(1));
+    markDead(2);
+    waitUntilReplicated(1);
+    assertThat(cluster.connect(3).readAttempts()).isEmpty();
+
+    coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    waitUntilReplicated(1);
+
+    cluster.crash(3);
+    cluster.start(3);
+    assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
+    assertThat(cluster.connect(4).readAttempts()).isEmpty();
+  }
+
+  private void pushCopies(long attemptId, int... serverIds) {
+    for (int serverId : serverIds) {
+      cluster.connect(serverId).push(REPLICATED_GROUP, attemptId);
+    }
+  }
+
+  private void markDead(int serverId) {
+    cluster.crash(serverId);
+    coordinator.setStatus(serverId, Member.Status.DEAD);
+  }
+
+  private void waitUntilReplicated(int... serverIds) {
+    for (int serverId : serverIds) {
+      waitUntil(() -> coordinator.isFullyReplicated(serverId));
+    }
+  }
+}

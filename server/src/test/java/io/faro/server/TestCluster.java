@@ -1,0 +1,156 @@
+package io.faro.server;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.StorageSettings;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Tls;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.awaitility.Awaitility;
+
+/** Real servers in this JVM, on loopback sockets and temporary files, with a fake coordinator. */
+final class TestCluster implements AutoCloseable {
+  static final long APPLICATION_ID = 7;
+  static final long BUFFER_BYTES = 16 << 20;
+  static final GroupPlacement REPLICATED_GROUP =
+      new GroupPlacement(0, 0, 4, 0, 0, List.of(1, 2, 3), Durability.REPLICATED);
+  static final GroupPlacement DISK_GROUP =
+      new GroupPlacement(0, 0, 4, 0, 0, List.of(1, 2, 3), Durability.DISK);
+
+  private record Node(ShuffleServer server, Platform platform, ControlledFiles files) {}
+
+  final Platform platform = new SystemPlatform();
+  final NettyNetwork network = new NettyNetwork(2, Tls.DISABLED);
+  final KeyRing keyRing = KeyRing.generate(platform.getRandom());
+  final FakeCoordinator coordinator;
+
+  private final Path rootDirectory;
+  private final Map<Integer, Node> nodes = new HashMap<>();
+
+  TestCluster(Path rootDirectory) throws IOException {
+    this.rootDirectory = rootDirectory;
+    this.coordinator = new FakeCoordinator(platform, network, keyRing);
+  }
+
+  static void waitUntil(Callable<Boolean> condition) {
+    Awaitility.await()
+        .pollInterval(Duration.ofMillis(10))
+        .atMost(TestClient.TIMEOUT)
+        .until(condition);
+  }
+
+  static void assertFailsWith(ErrorCode expectedCode, ThrowingCallable request) {
+    assertThatThrownBy(request)
+        .isInstanceOf(RpcException.class)
+        .hasFieldOrPropertyWithValue("code", expectedCode);
+  }
+
+  /** Starts servers 1 to {@code count}, and waits until each knows all the others. */
+  void startServers(int count) {
+    for (int serverId = 1; serverId <= count; serverId++) {
+      start(serverId);
+    }
+    nodes.keySet().forEach(serverId -> waitUntil(() -> coordinator.knowsCurrentMap(serverId)));
+  }
+
+  ShuffleServer start(int serverId) {
+    return start(serverId, getDirectory(serverId));
+  }
+
+  ShuffleServer start(int serverId, Path directory) {
+    ServerSettings settings =
+        ServerSettings.of(
+            Integer.toString(serverId),
+            new Address("127.0.0.1", 0),
+            List.of(coordinator.getAddress()),
+            StorageSettings.of(List.of(directory), BUFFER_BYTES));
+    Platform nodePlatform = new SystemPlatform();
+    ControlledFiles files = new ControlledFiles();
+    ShuffleServer server =
+        ShuffleServer.start(settings, nodePlatform, network, files, () -> keyRing).join();
+    nodes.put(serverId, new Node(server, nodePlatform, files));
+    server.getReadyFuture().orTimeout(1, TimeUnit.MINUTES).join();
+    return server;
+  }
+
+  /** Performs a planned stop. */
+  void stop(int serverId) {
+    getServer(serverId).requestStop();
+    awaitTermination(serverId);
+  }
+
+  Termination awaitTermination(int serverId) {
+    Termination termination =
+        getServer(serverId).getTerminationFuture().orTimeout(1, TimeUnit.MINUTES).join();
+    crash(serverId);
+    return termination;
+  }
+
+  void crash(int serverId) {
+    Node node = nodes.remove(serverId);
+    node.server.close();
+    node.files.unblockSegmentWrites();
+    node.platform.close();
+  }
+
+  ShuffleServer getServer(int serverId) {
+    return nodes.get(serverId).server;
+  }
+
+  ServerStatus getStatus(int serverId) {
+    return getServer(serverId).getStatus().join();
+  }
+
+  ControlledFiles getFiles(int serverId) {
+    return nodes.get(serverId).files;
+  }
+
+  Path getDirectory(int serverId) {
+    return rootDirectory.resolve("server-" + serverId);
+  }
+
+  TestClient connect(int serverId) {
+    return connect(serverId, Principal.ofApplication(APPLICATION_ID));
+  }
+
+  TestClient connect(int serverId, Principal principal) {
+    List<ServerPhase> notices = new CopyOnWriteArrayList<>();
+    RpcConnection connection =
+        new RpcClient(platform, network, () -> keyRing.issue(principal))
+            .connect(
+                getServer(serverId).getAddress(),
+                Methods.PHASE_CHANGED.newListener(notice -> notices.add(notice.getPhase())))
+            .join();
+    return new TestClient(connection, principal.applicationId(), notices);
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(nodes.keySet()).forEach(this::crash);
+    coordinator.close();
+    network.close();
+    platform.close();
+  }
+}
