@@ -1,0 +1,270 @@
+package io.faro.coordinator;
+
+import io.faro.coordinator.leader.CoordinatorService;
+import io.faro.coordinator.raft.GroupBootstrap;
+import io.faro.coordinator.raft.RaftNode;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.core.Address;
+import io.faro.core.NodeLifecycle;
+import io.faro.core.Version;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.ReloadingValue;
+import io.faro.transport.auth.Role;
+import io.faro.transport.http.HttpEndpoint;
+import io.faro.transport.http.HttpRoute;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Tls;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorCounters;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcServer;
+import io.faro.transport.rpc.RpcService;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The entry points of a coordinator process. Each blocks. */
+public final class CoordinatorProcess {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorProcess.class);
+  private static final int IO_THREAD_COUNT = 2;
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Configuration configuration;
+  private final Function<ClusterStatus, String> statusPage;
+  private final CompletableFuture<StopRequest> stopRequest = new CompletableFuture<>();
+
+  /** Why the process stops. {@code targetVersion} is empty unless an upgrade ordered it. */
+  private record StopRequest(int exitCode, String targetVersion) {}
+
+  private CoordinatorProcess(
+      Configuration configuration, Function<ClusterStatus, String> statusPage) {
+    this.configuration = configuration;
+    this.statusPage = statusPage;
+  }
+
+  /**
+   * Creates a new cluster in this coordinator's data directory. It runs once, on one coordinator.
+   *
+   * @throws ConfigurationException if the directory is already initialized
+   */
+  public static void init(Configuration configuration) throws IOException {
+    Address address = getAdvertisedAddress(configuration);
+    try (Platform platform = new SystemPlatform()) {
+      GroupBootstrap.createCluster(
+          platform,
+          configuration.get(CoordinatorOptions.DATA_DIR),
+          address,
+          configuration.find(CoordinatorOptions.COORDINATORS).orElse(List.of(address)));
+    }
+  }
+
+  /**
+   * Makes this stopped coordinator the only member of a new Raft group, which continues the cluster
+   * from its log. Returns a summary for the operator.
+   */
+  public static String recover(Configuration configuration) throws IOException {
+    try (Platform platform = new SystemPlatform()) {
+      ClusterState state =
+          GroupBootstrap.recoverCluster(
+              platform,
+              configuration.get(CoordinatorOptions.DATA_DIR),
+              getAdvertisedAddress(configuration));
+      return ("Recovered cluster %s with %d servers and %d applications. Start this coordinator."
+              + " Erase the data directory of every other coordinator before it starts; it then rejoins.")
+          .formatted(
+              state.getCluster().getClusterId(),
+              state.getServers().size(),
+              state.getApplications().size());
+    }
+  }
+
+  /**
+   * Serves until SIGTERM, an upgrade's restart order, removal from the group or a failure.
+   *
+   * @param statusPage renders the HTML page of the HTTP endpoint
+   * @return one of the exit codes of {@link NodeLifecycle}
+   */
+  public static int run(
+      Configuration configuration,
+      NodeLifecycle lifecycle,
+      Function<ClusterStatus, String> statusPage) {
+    CoordinatorProcess process = new CoordinatorProcess(configuration, statusPage);
+    CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    // Halting replaces the exit code 143 of SIGTERM with the actual one.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (process.requestStop(NodeLifecycle.EXIT_STOPPED, "")) {
+                    Runtime.getRuntime()
+                        .halt(
+                            exitCode
+                                .completeOnTimeout(
+                                    NodeLifecycle.EXIT_FAILED,
+                                    STOP_TIMEOUT.toMillis(),
+                                    TimeUnit.MILLISECONDS)
+                                .join());
+                  }
+                },
+                "faro-shutdown"));
+    try {
+      exitCode.complete(process.serve(lifecycle));
+    } catch (ConfigurationException e) {
+      LOG.error("{}", e.getMessage());
+      exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
+    } catch (IOException | RuntimeException e) {
+      LOG.error("The coordinator failed", e);
+      exitCode.complete(NodeLifecycle.EXIT_FAILED);
+    }
+    return exitCode.join();
+  }
+
+  private int serve(NodeLifecycle lifecycle) throws IOException {
+    Supplier<KeyRing> keyRing =
+        ReloadingValue.of(configuration.get(CoordinatorOptions.CLUSTER_KEY_FILE), KeyRing::load);
+    Address address = getAdvertisedAddress(configuration);
+    Optional<Address> httpAddress = configuration.find(CoordinatorOptions.HTTP_ADDRESS);
+    try (Platform platform = new SystemPlatform((thread, failure) -> fail(failure));
+        NettyNetwork network = new NettyNetwork(IO_THREAD_COUNT, Tls.forNode(configuration));
+        RaftNode node =
+            new RaftNode(
+                new RpcClient(
+                    platform, network, () -> keyRing.get().issue(Principal.of(Role.CLUSTER))),
+                configuration.get(CoordinatorOptions.DATA_DIR),
+                address,
+                httpAddress
+                    .map(http -> new Address(address.host(), http.port()).toString())
+                    .orElse(""),
+                new NodeListener())) {
+      RpcService rpcService = new RpcService();
+      node.start(rpcService);
+      CoordinatorService service =
+          new CoordinatorService(
+              CoordinatorSettings.from(configuration),
+              platform,
+              network,
+              keyRing,
+              node,
+              node.getGroup());
+      service.start(rpcService);
+      rpcService.handle(AdminMethods.GET_COUNTERS, call -> call.respond(readCounters(rpcService)));
+      try (RpcServer rpcServer = new RpcServer(platform, network, keyRing, rpcService)) {
+        rpcServer.listen(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));
+        if (httpAddress.isPresent()) {
+          HttpEndpoint.listen(
+              network,
+              httpAddress.get(),
+              keyRing,
+              createRoutes(
+                  platform,
+                  service,
+                  node,
+                  new CoordinatorMetrics(service, node, rpcService, rpcServer)));
+        }
+        LOG.info("Coordinator {} of version {} is listening", address, Version.CURRENT);
+        lifecycle.onReady();
+        StopRequest stop = stopRequest.join();
+        node.handOverLeadership().exceptionally(failure -> null).join();
+        if (!stop.targetVersion().isEmpty()) {
+          lifecycle.onUpgrade(stop.targetVersion());
+        }
+        LOG.info("Coordinator {} stops with exit code {}", address, stop.exitCode());
+        return stop.exitCode();
+      }
+    }
+  }
+
+  private List<HttpRoute> createRoutes(
+      Platform platform, CoordinatorService service, RaftNode node, CoordinatorMetrics metrics) {
+    Executor renderer = platform.newBlockingExecutor("http", 1);
+    return List.of(
+        new HttpRoute(
+            "/health",
+            false,
+            () -> CompletableFuture.completedFuture(HttpRoute.Response.ofText(200, "ok\n"))),
+        new HttpRoute(
+            "/ready",
+            false,
+            () ->
+                CompletableFuture.completedFuture(
+                    node.isCaughtUp()
+                        ? HttpRoute.Response.ofText(200, "ready\n")
+                        : HttpRoute.Response.ofText(503, "joining or catching up\n"))),
+        new HttpRoute("/metrics", true, () -> metrics.scrape(renderer)),
+        new HttpRoute(
+            "/",
+            true,
+            () ->
+                service
+                    .getStatus()
+                    .thenApplyAsync(
+                        status ->
+                            new HttpRoute.Response(
+                                200, "text/html; charset=utf-8", statusPage.apply(status)),
+                        renderer)));
+  }
+
+  /** Returns whether this is the first request, which decides the exit code. */
+  private boolean requestStop(int exitCode, String targetVersion) {
+    return stopRequest.complete(new StopRequest(exitCode, targetVersion));
+  }
+
+  private void fail(Throwable failure) {
+    if (requestStop(NodeLifecycle.EXIT_FAILED, "")) {
+      LOG.error("The coordinator failed", failure);
+    }
+  }
+
+  private static CoordinatorCounters readCounters(RpcService rpcService) {
+    return CoordinatorCounters.newBuilder()
+        .putAllRequestCounts(rpcService.getRequestCounts())
+        .setCpuTimeNanos(
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
+        .build();
+  }
+
+  private static Address getAdvertisedAddress(Configuration configuration) {
+    Address address =
+        configuration
+            .find(CoordinatorOptions.ADVERTISED_ADDRESS)
+            .orElse(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));
+    if (address.port() == 0 || List.of("0.0.0.0", "[::]").contains(address.host())) {
+      throw new ConfigurationException(
+          "option 'advertised-address' must name a reachable host and port, got " + address);
+    }
+    return address;
+  }
+
+  private final class NodeListener implements RaftNode.Listener {
+    @Override
+    public void onRestartOrdered(String targetVersion) {
+      requestStop(NodeLifecycle.EXIT_STOPPED, targetVersion);
+    }
+
+    @Override
+    public void onRemoved() {
+      if (requestStop(NodeLifecycle.EXIT_REMOVED, "")) {
+        LOG.warn("This coordinator was removed from the group");
+      }
+    }
+
+    @Override
+    public void onFailed(Throwable failure) {
+      fail(failure);
+    }
+  }
+}

@@ -1,0 +1,229 @@
+package io.faro.coordinator.leader;
+
+import com.google.protobuf.MessageLite;
+import io.faro.coordinator.CoordinatorSettings;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.net.Network;
+import io.faro.transport.proto.ClusterMapResponse;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.RpcError;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.RpcService;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The procedures of a coordinator. While the log says that this coordinator leads, a {@link Leader}
+ * answers them; otherwise they fail with {@code NOT_LEADER}. Thread-safe, and it never blocks.
+ */
+public final class CoordinatorService {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+
+  private final CoordinatorSettings settings;
+  private final EventLoop loop;
+  private final RpcClient client;
+  private final Supplier<KeyRing> keyRing;
+  private final ReplicatedLog log;
+  private final CoordinatorGroup group;
+  private @Nullable Leader leader;
+  private long leaderTerm;
+
+  /** Creates the service. It runs until {@code platform} is closed. */
+  public CoordinatorService(
+      CoordinatorSettings settings,
+      Platform platform,
+      Network network,
+      Supplier<KeyRing> keyRing,
+      ReplicatedLog log,
+      CoordinatorGroup group) {
+    this.settings = settings;
+    this.loop = platform.newEventLoop("coordinator");
+    this.client =
+        new RpcClient(platform, network, () -> keyRing.get().issue(Principal.of(Role.CLUSTER)));
+    this.keyRing = keyRing;
+    this.log = log;
+    this.group = group;
+  }
+
+  /** Adds the procedures to {@code service}, and starts the timers. */
+  public void start(RpcService service) {
+    serveCluster(service);
+    serveAdministration(service);
+    serveUpgrades(service);
+    loop.scheduleRepeating(Leader.TICK_INTERVAL, () -> findLeader().ifPresent(Leader::tick));
+  }
+
+  /** Returns the status, or fails with {@code NOT_LEADER}. */
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return submit(Leader::describeCluster);
+  }
+
+  private void serveCluster(RpcService service) {
+    serve(
+        service,
+        Methods.REGISTER_SERVER,
+        (current, request) -> current.membership.registerServer(request));
+    service.handle(
+        Methods.HEARTBEAT,
+        call ->
+            call.completeWith(
+                submit(current -> current.handleHeartbeat(call.getRequest(), call.getSession()))));
+    serve(
+        service,
+        Methods.GET_CLUSTER_MAP,
+        (current, request) ->
+            ClusterMapResponse.newBuilder()
+                .setMemberList(current.membership.getMapUpdate(request.getKnownVersion()))
+                .build());
+    serve(
+        service,
+        Methods.REGISTER_APPLICATION,
+        (current, request) -> current.registerApplication(request, keyRing.get()));
+    service.handle(
+        Methods.RENEW_LEASE,
+        call -> {
+          call.checkAccess(call.getRequest().getApplicationId());
+          call.completeWith(submit(current -> current.renewLease(call.getRequest())));
+        });
+    service.handle(
+        Methods.END_APPLICATION,
+        call -> {
+          call.checkAccess(call.getRequest().getApplicationId());
+          call.completeWith(
+              submit(current -> current.applications.endApplication(call.getRequest())));
+        });
+  }
+
+  private void serveAdministration(RpcService service) {
+    serve(service, AdminMethods.GET_STATUS, (current, request) -> current.describeCluster());
+    serve(
+        service,
+        AdminMethods.DECOMMISSION_SERVER,
+        (current, request) -> current.serverAdministration.decommissionServer(request));
+    serve(
+        service,
+        AdminMethods.REMOVE_SERVER,
+        (current, request) -> current.serverAdministration.removeServer(request));
+    serve(
+        service,
+        AdminMethods.ACQUIRE_LOCK,
+        (current, request) -> current.locks.acquireLock(request));
+    serve(
+        service,
+        AdminMethods.RELEASE_LOCK,
+        (current, request) -> current.locks.releaseLock(request));
+    serve(
+        service,
+        AdminMethods.LIST_APPLICATIONS,
+        (current, request) -> current.applications.listApplications(request));
+    serve(
+        service,
+        AdminMethods.GET_APPLICATION,
+        (current, request) -> current.applications.getApplication(request));
+    serve(
+        service,
+        AdminMethods.EVICT_APPLICATION,
+        (current, request) -> current.applications.evictApplication(request));
+    serve(
+        service,
+        AdminMethods.ADD_COORDINATOR,
+        (current, request) -> current.groupAdministration.addCoordinator(request));
+    serve(
+        service,
+        AdminMethods.REMOVE_COORDINATOR,
+        (current, request) -> current.groupAdministration.removeCoordinator(request));
+    serve(
+        service,
+        AdminMethods.TRANSFER_LEADER,
+        (current, request) -> current.groupAdministration.transferLeader(request));
+  }
+
+  private void serveUpgrades(RpcService service) {
+    serve(
+        service,
+        AdminMethods.GET_UPGRADE,
+        (current, request) -> current.upgradeController.describeUpgrade());
+    serve(
+        service,
+        AdminMethods.GET_TARGET_VERSION,
+        (current, request) -> current.upgradeCommands.getTargetVersion(request));
+    serveUpgradeCommand(service, AdminMethods.START_UPGRADE, UpgradeCommands::startUpgrade);
+    serveUpgradeCommand(service, AdminMethods.RESUME_UPGRADE, UpgradeCommands::resumeUpgrade);
+    serveUpgradeCommand(
+        service, AdminMethods.PAUSE_UPGRADE, (commands, request) -> commands.pauseUpgrade());
+    serveUpgradeCommand(
+        service, AdminMethods.ROLL_BACK_UPGRADE, (commands, request) -> commands.rollBackUpgrade());
+    serveUpgradeCommand(
+        service, AdminMethods.FINALIZE_UPGRADE, (commands, request) -> commands.finalizeUpgrade());
+  }
+
+  private <Q extends MessageLite> void serveUpgradeCommand(
+      RpcService service, Method<Q, UpgradeStatus> method, BiConsumer<UpgradeCommands, Q> command) {
+    serve(
+        service,
+        method,
+        (current, request) ->
+            current.runUpgradeCommand(commands -> command.accept(commands, request)));
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> void serve(
+      RpcService service, Method<Q, R> method, BiFunction<Leader, Q, R> handler) {
+    service.handle(
+        method,
+        call -> call.completeWith(submit(current -> handler.apply(current, call.getRequest()))));
+  }
+
+  private <R> CompletableFuture<R> submit(Function<Leader, R> operation) {
+    return CompletableFuture.supplyAsync(
+            () -> findLeader().orElseThrow(this::newNotLeaderException).execute(operation), loop)
+        .thenCompose(result -> result);
+  }
+
+  /** Returns the logic of the current term, which it starts or ends as the log requires. */
+  private Optional<Leader> findLeader() {
+    long term = log.getLeaderTerm();
+    if (leader != null && (term != leaderTerm || leader.isClosed())) {
+      LOG.info("Stopped leading in term {}", leaderTerm);
+      leader.close();
+      leader = null;
+    }
+    if (leader == null && term != 0) {
+      LOG.info("Leading in term {}", term);
+      leader = new Leader(settings, loop, client, log, group);
+      leaderTerm = term;
+    }
+    return Optional.ofNullable(leader);
+  }
+
+  private RpcException newNotLeaderException() {
+    String leaderAddress = log.getLeaderAddress();
+    return new RpcException(
+        RpcError.newBuilder()
+            .setCode(ErrorCode.ERROR_CODE_NOT_LEADER)
+            .setMessage(
+                leaderAddress.isEmpty()
+                    ? log.describeMissingLeader()
+                    : "the leading coordinator is " + leaderAddress)
+            .setLeaderAddress(leaderAddress)
+            .build());
+  }
+}

@@ -1,0 +1,90 @@
+package io.faro.coordinator.leader;
+
+import com.google.protobuf.ByteString;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerPhase;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A summary of the last heartbeats.
+ *
+ * @param serverLoads the value of {@code RenewLeaseResponse.server_loads}
+ * @param dirtyFraction the mean over the serving servers
+ * @param usableDiskBytes stored plus free bytes
+ */
+record FleetLoad(
+    long mapVersion, ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
+  private static final int NOT_SERVING = 255;
+
+  /** An active server that has not yet sent this leader a heartbeat. */
+  private static final int UNKNOWN = 64;
+
+  /** Disk use below this fraction does not affect placement. */
+  private static final double DISK_USE_THRESHOLD = 0.5;
+
+  static FleetLoad compute(ClusterState state, Membership membership) {
+    List<ServerRecord> servingServers = new ArrayList<>();
+    byte[] loads = new byte[state.getCluster().getNextServerId()];
+    Arrays.fill(loads, (byte) NOT_SERVING);
+    double dirtyFractionSum = 0;
+    double maxPushRate = 1;
+    long usableDiskBytes = 0;
+    for (ServerRecord server : state.getServers()) {
+      ServerActivity activity = membership.getActivity(server);
+      ServerLoad load = activity.getHeartbeat().getLoad();
+      usableDiskBytes += server.getDead() ? 0 : getStoredBytes(load) + getFreeBytes(load);
+      if (isServing(server, membership)) {
+        servingServers.add(server);
+        dirtyFractionSum += getDirtyFraction(load);
+        maxPushRate = Math.max(maxPushRate, activity.getPushBytesPerSecond());
+      } else if (!activity.hasHeartbeat()
+          && server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
+        loads[Membership.getId(server)] = UNKNOWN;
+      }
+    }
+    for (ServerRecord server : servingServers) {
+      loads[Membership.getId(server)] =
+          (byte) computeLoad(membership.getActivity(server), maxPushRate);
+    }
+    return new FleetLoad(
+        state.getCluster().getMapVersion(),
+        ByteString.copyFrom(loads),
+        dirtyFractionSum / Math.max(1, servingServers.size()),
+        usableDiskBytes);
+  }
+
+  static boolean isServing(ServerRecord server, Membership membership) {
+    return server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
+        && membership.isLive(server)
+        && membership.getActivity(server).getHeartbeat().getPhase()
+            == ServerPhase.SERVER_PHASE_SERVING;
+  }
+
+  static double getDirtyFraction(ServerLoad load) {
+    return (double) load.getDirtyBytes() / Math.max(1, load.getBufferCapacityBytes());
+  }
+
+  /** Returns the mean of buffer use and relative push rate, or the disk use if that is higher. */
+  private static int computeLoad(ServerActivity activity, double maxPushRate) {
+    ServerLoad load = activity.getHeartbeat().getLoad();
+    double traffic = (getDirtyFraction(load) + activity.getPushBytesPerSecond() / maxPushRate) / 2;
+    long storedBytes = getStoredBytes(load);
+    double diskUse = (double) storedBytes / Math.max(1, storedBytes + getFreeBytes(load));
+    double diskPressure = (diskUse - DISK_USE_THRESHOLD) / (1 - DISK_USE_THRESHOLD);
+    return (int) ((NOT_SERVING - 1) * Math.min(1, Math.max(0, Math.max(traffic, diskPressure))));
+  }
+
+  private static long getStoredBytes(ServerLoad load) {
+    return load.getDisksList().stream().mapToLong(DiskReport::getStoredBytes).sum();
+  }
+
+  private static long getFreeBytes(ServerLoad load) {
+    return load.getDisksList().stream().mapToLong(DiskReport::getFreeBytes).sum();
+  }
+}

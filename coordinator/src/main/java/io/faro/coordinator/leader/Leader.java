@@ -1,0 +1,209 @@
+package io.faro.coordinator.leader;
+
+import io.faro.coordinator.CoordinatorSettings;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.proto.ApplicationList;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.ListApplicationsRequest;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RegisterApplicationResponse;
+import io.faro.transport.proto.RenewLeaseRequest;
+import io.faro.transport.proto.RenewLeaseResponse;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.Session;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The coordinator logic during one term of leadership. It starts from the committed state and is
+ * discarded with its soft state when the term ends. One event loop owns it.
+ */
+final class Leader {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  /** Lets one pass of the controllers serve the events that arrive together. */
+  private static final Duration ADVANCE_DELAY = Duration.ofMillis(5);
+
+  private static final int LARGEST_APPLICATION_COUNT = 20;
+
+  final Membership membership;
+  final Applications applications;
+  final MaintenanceLocks locks;
+  final ServerAdministration serverAdministration;
+  final GroupAdministration groupAdministration;
+  final UpgradeCommands upgradeCommands;
+  final UpgradeController upgradeController;
+
+  private final EventLoop loop;
+  private final LeaderClock clock;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private final CoordinatorGroup group;
+  private FleetLoad fleetLoad;
+  private boolean advanceScheduled;
+
+  Leader(
+      CoordinatorSettings settings,
+      EventLoop loop,
+      RpcClient client,
+      ReplicatedLog log,
+      CoordinatorGroup group) {
+    this.loop = loop;
+    this.group = group;
+    clock = new LeaderClock(client.platform());
+    writer = new StateWriter(log, loop);
+    state = writer.getState();
+    membership = new Membership(settings, clock, writer);
+    applications = new Applications(settings, clock, writer, membership);
+    ServerVerifier verifier =
+        new ServerVerifier(loop, clock, membership, client, () -> scheduleAdvance());
+    locks = new MaintenanceLocks(settings, clock, writer, membership, verifier);
+    serverAdministration = new ServerAdministration(state, membership, locks, applications);
+    groupAdministration = new GroupAdministration(writer, group);
+    upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
+    upgradeController =
+        new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
+    fleetLoad = FleetLoad.compute(state, membership);
+  }
+
+  /** Runs {@code operation}, and releases its result or failure once its changes are committed. */
+  <R> CompletableFuture<R> execute(Function<Leader, R> operation) {
+    if (writer.isOverloaded()) {
+      throw Checks.newUnavailableFailure("the Raft log is overloaded");
+    }
+    try {
+      R result = operation.apply(this);
+      return writer.commit().thenApply(committed -> result);
+    } catch (RuntimeException failure) {
+      return writer.commit().thenCompose(committed -> CompletableFuture.failedFuture(failure));
+    }
+  }
+
+  void tick() {
+    membership.tick();
+    fleetLoad = FleetLoad.compute(state, membership);
+    applications.tick(fleetLoad);
+    groupAdministration.tick();
+    advance();
+  }
+
+  boolean isClosed() {
+    return writer.isClosed();
+  }
+
+  void close() {
+    writer.close();
+  }
+
+  HeartbeatResponse handleHeartbeat(HeartbeatRequest request, Session session) {
+    ServerRecord server = membership.getRegisteredServer(request);
+    ServerActivity activity = membership.getActivity(server);
+    if (!activity.hasHeartbeat() || affectsMaintenance(activity.getHeartbeat(), request)) {
+      scheduleAdvance();
+    }
+    server = membership.recordHeartbeat(server, request, session);
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    if (request.hasInventory()) {
+      applications.recordInventory(request.getServerId(), request.getInventory(), response);
+      activity.scheduleInventory(clock.getMillis() + membership.getInventoryIntervalMillis());
+    }
+    locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
+    return response
+        .setMemberList(membership.getMapUpdate(request.getKnownMapVersion()))
+        .setFlushAhead(upgradeController.shouldFlushAhead(request.getServerId()))
+        .setSendInventory(activity.isInventoryDue(clock.getMillis()))
+        .setFleetDirtyFraction(fleetLoad.dirtyFraction())
+        .setDiskFormat(state.getCluster().getDiskFormat())
+        .build();
+  }
+
+  RegisterApplicationResponse registerApplication(
+      RegisterApplicationRequest request, KeyRing keyRing) {
+    long applicationId = applications.registerApplication(request);
+    return RegisterApplicationResponse.newBuilder()
+        .setApplicationId(applicationId)
+        .setToken(keyRing.issue(Principal.ofApplication(applicationId)).encode())
+        .setLease(describeLease(0))
+        .build();
+  }
+
+  RenewLeaseResponse renewLease(RenewLeaseRequest request) {
+    applications.renewLease(request);
+    return describeLease(request.getKnownMapVersion());
+  }
+
+  /** Runs an upgrade command, and returns the status after the steps that it allows. */
+  UpgradeStatus runUpgradeCommand(Consumer<UpgradeCommands> command) {
+    command.accept(upgradeCommands);
+    upgradeController.advance();
+    return upgradeController.describeUpgrade();
+  }
+
+  ClusterStatus describeCluster() {
+    ApplicationList largest =
+        applications.listApplications(
+            ListApplicationsRequest.newBuilder().setLimit(LARGEST_APPLICATION_COUNT).build());
+    return ClusterStatus.newBuilder()
+        .setClusterId(state.getCluster().getClusterId())
+        .setMapVersion(state.getCluster().getMapVersion())
+        .setDiskFormat(state.getCluster().getDiskFormat())
+        .addAllCoordinators(group.listMembers())
+        .addAllServers(
+            state.getServers().stream().map(serverAdministration::describeServer).toList())
+        .addAllLocks(state.getLocks().stream().map(locks::describeLock).toList())
+        .setUpgrade(upgradeController.describeUpgrade())
+        .setApplicationCount(largest.getTotalCount())
+        .addAllLargestApplications(largest.getApplicationsList())
+        .setApplicationQuotaBytes(applications.getQuotaBytes())
+        .build();
+  }
+
+  private RenewLeaseResponse describeLease(long knownMapVersion) {
+    if (fleetLoad.mapVersion() != state.getCluster().getMapVersion()) {
+      fleetLoad = FleetLoad.compute(state, membership);
+    }
+    return RenewLeaseResponse.newBuilder()
+        .setMemberList(membership.getMapUpdate(knownMapVersion))
+        .setServerLoads(fleetLoad.serverLoads())
+        .setRenewIntervalMillis(applications.getRenewIntervalMillis())
+        .build();
+  }
+
+  private boolean affectsMaintenance(HeartbeatRequest previous, HeartbeatRequest current) {
+    return previous.getPhaseValue() != current.getPhaseValue()
+        || previous.getDrained() != current.getDrained()
+        || (previous.getUnderReplicatedBytes() > 0 && current.getUnderReplicatedBytes() == 0)
+        || previous.getKnownMapVersion() < state.getCluster().getRepairMapVersion();
+  }
+
+  private void scheduleAdvance() {
+    if (!advanceScheduled) {
+      advanceScheduled = true;
+      loop.schedule(
+          ADVANCE_DELAY,
+          () -> {
+            advanceScheduled = false;
+            advance();
+          });
+    }
+  }
+
+  private void advance() {
+    if (!isClosed()) {
+      locks.advance();
+      upgradeController.advance();
+      writer.commit();
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.faro.coordinator.leader;
+
+import io.faro.transport.Methods;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.rpc.Session;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from one incarnation of a server. It is not replicated. */
+final class ServerActivity {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+  private static final long LIVE_MILLIS = 3 * HEARTBEAT_INTERVAL_MILLIS;
+
+  private static final long MIN_RATE_SAMPLE_MILLIS = 900;
+  private static final double RATE_SAMPLE_WEIGHT = 0.3;
+
+  private HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
+  private @Nullable Session session;
+  private long lastHeardMillis;
+  private boolean heartbeatRequested;
+  private long nextInventoryMillis;
+  private long rateSampleMillis;
+  private long rateSamplePushedBytes;
+  private double pushBytesPerSecond;
+
+  ServerActivity(long nowMillis, long firstInventoryMillis) {
+    this.lastHeardMillis = nowMillis;
+    this.nextInventoryMillis = firstInventoryMillis;
+  }
+
+  void recordHeartbeat(HeartbeatRequest request, Session requestSession, long nowMillis) {
+    long sampleMillis = nowMillis - rateSampleMillis;
+    if (!hasHeartbeat() || sampleMillis >= MIN_RATE_SAMPLE_MILLIS) {
+      long pushedBytes = request.getLoad().getPushedBytes();
+      if (hasHeartbeat()) {
+        double rate = (pushedBytes - rateSamplePushedBytes) * 1e3 / sampleMillis;
+        pushBytesPerSecond += RATE_SAMPLE_WEIGHT * (rate - pushBytesPerSecond);
+      }
+      rateSampleMillis = nowMillis;
+      rateSamplePushedBytes = pushedBytes;
+    }
+    heartbeat = request.hasInventory() ? request.toBuilder().clearInventory().build() : request;
+    session = requestSession;
+    lastHeardMillis = nowMillis;
+    heartbeatRequested = false;
+  }
+
+  /** Asks the server to send a heartbeat now, at most once between two heartbeats. */
+  void requestHeartbeat() {
+    if (session != null && !heartbeatRequested) {
+      heartbeatRequested = true;
+      session.sendNotification(Methods.HEARTBEAT_REQUESTED, Empty.getDefaultInstance());
+    }
+  }
+
+  /** Returns whether the next heartbeat should bring an inventory. */
+  boolean isInventoryDue(long nowMillis) {
+    return nowMillis + HEARTBEAT_INTERVAL_MILLIS >= nextInventoryMillis;
+  }
+
+  void scheduleInventory(long dueMillis) {
+    nextInventoryMillis = dueMillis;
+  }
+
+  boolean hasHeartbeat() {
+    return session != null;
+  }
+
+  /** Returns the last heartbeat, without its inventory; the default instance before the first. */
+  HeartbeatRequest getHeartbeat() {
+    return heartbeat;
+  }
+
+  long getSilenceMillis(long nowMillis) {
+    return nowMillis - lastHeardMillis;
+  }
+
+  /** Returns whether the last heartbeat is recent and its connection is still open. */
+  boolean isLive(long nowMillis) {
+    return session != null && session.isOpen() && getSilenceMillis(nowMillis) <= LIVE_MILLIS;
+  }
+
+  double getPushBytesPerSecond() {
+    return pushBytesPerSecond;
+  }
+}

@@ -1,0 +1,112 @@
+package io.faro.coordinator.leader;
+
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.core.Address;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.VerifyRequest;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Checks that a server serves again, with a write and read probe of its disks. */
+final class ServerVerifier {
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
+  private static final long RETRY_MILLIS = 200;
+
+  private final EventLoop loop;
+  private final LeaderClock clock;
+  private final Membership membership;
+  private final RpcClient client;
+  private final Runnable resultListener;
+  private final Map<Integer, Probe> probesByServerId = new HashMap<>();
+
+  ServerVerifier(
+      EventLoop loop,
+      LeaderClock clock,
+      Membership membership,
+      RpcClient client,
+      Runnable resultListener) {
+    this.loop = loop;
+    this.clock = clock;
+    this.membership = membership;
+    this.client = client;
+    this.resultListener = resultListener;
+  }
+
+  /** Returns the verdict on the current incarnation, and starts its probe if needed. */
+  Verdict verify(ServerRecord server) {
+    HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+    if (!membership.isLive(server)
+        || server.getDrained()
+        || heartbeat.getPhase() == ServerPhase.SERVER_PHASE_RECOVERING) {
+      return Verdict.ofPending("is not serving yet");
+    }
+    Probe probe = probesByServerId.get(Membership.getId(server));
+    if (probe == null
+        || probe.incarnation != server.getRegistration().getIncarnation()
+        || clock.getMillis() >= probe.retryMillis) {
+      probe = startProbe(server, probe);
+    }
+    boolean writable =
+        heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING
+            || server.getDecommissionMapVersion() != 0;
+    return probe.verdict.equals(Verdict.PASSED) && !writable
+        ? Verdict.ofPending("takes no writes")
+        : probe.verdict;
+  }
+
+  /** Makes the next {@link #verify} probe the server again. */
+  void forget(int serverId) {
+    probesByServerId.remove(serverId);
+  }
+
+  private Probe startProbe(ServerRecord server, @Nullable Probe previous) {
+    Probe probe = new Probe(server.getRegistration().getIncarnation());
+    if (previous != null && previous.incarnation == probe.incarnation) {
+      probe.verdict = previous.verdict;
+    }
+    probesByServerId.put(Membership.getId(server), probe);
+    VerifyRequest request = VerifyRequest.newBuilder().setIncarnation(probe.incarnation).build();
+    client
+        .connect(Address.parse(server.getMember().getAddress()), (id, message) -> {})
+        .thenCompose(
+            connection ->
+                connection
+                    .call(Methods.VERIFY, request, PROBE_TIMEOUT)
+                    .whenComplete((response, failure) -> connection.close()))
+        .whenCompleteAsync(
+            (response, failure) -> {
+              probe.verdict =
+                  failure == null ? Verdict.PASSED : toVerdict(RpcException.from(failure));
+              probe.retryMillis =
+                  failure == null ? Long.MAX_VALUE : clock.getMillis() + RETRY_MILLIS;
+              resultListener.run();
+            },
+            loop);
+    return probe;
+  }
+
+  private static Verdict toVerdict(RpcException failure) {
+    return failure.getCode() == ErrorCode.ERROR_CODE_CONNECTION_FAILED
+            || failure.getCode() == ErrorCode.ERROR_CODE_RECOVERING
+        ? Verdict.ofPending("cannot be probed: " + failure.getMessage())
+        : Verdict.ofFailure("failed its probe: " + failure.getMessage());
+  }
+
+  private static final class Probe {
+    final long incarnation;
+    Verdict verdict = Verdict.ofPending("is being probed");
+    long retryMillis = Long.MAX_VALUE;
+
+    Probe(long incarnation) {
+      this.incarnation = incarnation;
+    }
+  }
+}

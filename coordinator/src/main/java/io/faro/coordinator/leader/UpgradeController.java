@@ -1,0 +1,328 @@
+package io.faro.coordinator.leader;
+
+import io.faro.coordinator.proto.LockRecord;
+import io.faro.coordinator.proto.LockedServer;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.UpgradeStep;
+import io.faro.transport.proto.UpgradeStepOrBuilder;
+import io.faro.transport.proto.UpgradeWave;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the upgrade plan: the servers wave by wave under a maintenance lock, then the
+ * coordinators. Its progress is in the replicated state, and each drain order names an incarnation,
+ * so a new leader continues without restarting a server twice.
+ */
+final class UpgradeController {
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeController.class);
+  private static final long ADMISSION_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
+
+  /**
+   * With disk durability, readers that waited out one wave get this multiple of its duration to
+   * finish before the next wave starts.
+   */
+  private static final int WAVE_SPACING_FACTOR = 2;
+
+  private final LeaderClock clock;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private final Membership membership;
+  private final MaintenanceLocks locks;
+  private final ServerVerifier verifier;
+  private final Applications applications;
+  private final CoordinatorUpgrader coordinatorUpgrader;
+  private Set<Integer> flushAheadServerIds = Set.of();
+  private String waitingReason = "";
+  private long lastWaveEndMillis;
+  private long lastProgressMillis;
+
+  UpgradeController(
+      LeaderClock clock,
+      StateWriter writer,
+      Membership membership,
+      MaintenanceLocks locks,
+      ServerVerifier verifier,
+      Applications applications,
+      CoordinatorGroup group) {
+    this.clock = clock;
+    this.writer = writer;
+    this.state = writer.getState();
+    this.membership = membership;
+    this.locks = locks;
+    this.verifier = verifier;
+    this.applications = applications;
+    this.coordinatorUpgrader = new CoordinatorUpgrader(clock, writer, group);
+  }
+
+  /** Takes every step that the current state allows. */
+  void advance() {
+    UpgradeStatus before = state.getUpgrade().getStatus();
+    if (before.getState() != UpgradeState.UPGRADE_STATE_RUNNING
+        && before.getState() != UpgradeState.UPGRADE_STATE_PAUSED) {
+      lastProgressMillis = clock.getMillis();
+      return;
+    }
+    UpgradeDraft draft = new UpgradeDraft(state.getUpgrade());
+    boolean restarting = verifyWave(draft) || coordinatorUpgrader.verifyRestart(draft);
+    if (restarting || !draft.isRunning()) {
+      lastProgressMillis = clock.getMillis();
+    } else {
+      startNextRestart(draft);
+    }
+    if (clock.getMillis() - lastProgressMillis > ADMISSION_TIMEOUT_MILLIS) {
+      draft.pauseForFailure("no restart was admitted for an hour: " + draft.getWaitingReason());
+    }
+    updateFlushAhead(draft);
+    waitingReason = draft.getWaitingReason();
+    draft.writeIfChanged(writer);
+  }
+
+  boolean shouldFlushAhead(int serverId) {
+    return flushAheadServerIds.contains(serverId);
+  }
+
+  UpgradeStatus describeUpgrade() {
+    UpgradeStatus status = state.getUpgrade().getStatus();
+    Map<Integer, Integer> pendingCountsByDomain = new TreeMap<>();
+    for (UpgradeStep step : status.getStepsList()) {
+      ServerRecord server = state.findServer(step.getServerId());
+      if (step.getState() == StepState.STEP_STATE_PENDING
+          && server != null
+          && !server.getDead()
+          && !isAtTargetVersion(step, server)) {
+        pendingCountsByDomain.merge(server.getMember().getDomain(), 1, Integer::sum);
+      }
+    }
+    int pendingWaveCount =
+        pendingCountsByDomain.values().stream()
+            .mapToInt(count -> (count - 1) / status.getWaveSize() + 1)
+            .sum();
+    return status.toBuilder()
+        .setWaitingReason(waitingReason)
+        .setPlannedWaveCount(status.getWavesCount() + pendingWaveCount)
+        .build();
+  }
+
+  /** Checks the servers of the current wave, and returns whether any is still restarting. */
+  private boolean verifyWave(UpgradeDraft draft) {
+    List<UpgradeStep.Builder> steps = draft.listServerSteps(StepState.STEP_STATE_RESTARTING);
+    if (steps.isEmpty()) {
+      return false;
+    }
+    LockRecord lock = state.findLock(MaintenanceLocks.UPGRADE_LOCK_ID);
+    boolean timedOut = lock == null || locks.getRemainingMillis(lock) == 0;
+    for (UpgradeStep.Builder step : steps) {
+      ServerRecord server = state.findServer(step.getServerId());
+      if (server == null) {
+        step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it was removed");
+        continue;
+      }
+      draft.applyVerdict(step, verifyServer(step, server), timedOut);
+      if (lock != null && step.getState() != StepState.STEP_STATE_RESTARTING) {
+        locks.unlockServer(step.getServerId());
+      }
+    }
+    if (!draft.listServerSteps(StepState.STEP_STATE_RESTARTING).isEmpty()) {
+      return true;
+    }
+    draft
+        .getStatus()
+        .getWavesBuilder(draft.getStatus().getWavesCount() - 1)
+        .setEndEpochMillis(clock.getEpochMillis());
+    lastWaveEndMillis = clock.getMillis();
+    lastProgressMillis = lastWaveEndMillis;
+    return false;
+  }
+
+  private Verdict verifyServer(UpgradeStepOrBuilder step, ServerRecord server) {
+    if (server.getRegistration().getIncarnation() == step.getDrainedIncarnation()) {
+      String failure = membership.getActivity(server).getHeartbeat().getFailure();
+      if (!failure.isEmpty() && !server.getDrained() && membership.isLive(server)) {
+        return Verdict.ofFailure("cannot drain: " + failure);
+      }
+      return Verdict.ofPending(membership.isLive(server) ? "is draining" : "has not returned");
+    }
+    Verdict versionVerdict =
+        Verdict.checkVersion(server.getRegistration().getVersion(), step.getTargetVersion());
+    if (!versionVerdict.equals(Verdict.PASSED)) {
+      return versionVerdict;
+    }
+    // A retried step has already reported this, and repair has started.
+    if (!server.getCleanStart() && !step.getRetry()) {
+      return Verdict.ofFailure("returned without the complete checkpoint of a planned stop");
+    }
+    return verifier.verify(server);
+  }
+
+  private void startNextRestart(UpgradeDraft draft) {
+    for (UpgradeStep.Builder step : draft.listServerSteps(StepState.STEP_STATE_PENDING)) {
+      ServerRecord server = state.findServer(step.getServerId());
+      if (server != null && isAtTargetVersion(step, server)) {
+        step.setState(StepState.STEP_STATE_DONE);
+      }
+    }
+    List<UpgradeStep.Builder> wave = selectWave(draft);
+    if (!wave.isEmpty()) {
+      if (!draft.pauseAtWaveLimit()) {
+        findWaveObstacle(draft, wave)
+            .or(() -> tryStartWave(draft, wave))
+            .ifPresent(draft::setWaitingReason);
+      }
+    } else if (!coordinatorUpgrader.startNextRestart(draft)) {
+      for (UpgradeStep.Builder step : draft.listServerSteps(StepState.STEP_STATE_PENDING)) {
+        step.setState(StepState.STEP_STATE_SKIPPED)
+            .setDetail("it is dead, decommissioning or removed");
+      }
+      draft
+          .getStatus()
+          .setState(UpgradeState.UPGRADE_STATE_COMPLETED)
+          .setEndEpochMillis(clock.getEpochMillis());
+      LOG.info("Upgrade {} is complete", draft.getStatus().getUpgradeId());
+    }
+  }
+
+  /**
+   * A retried step is verified even so, because its last drain order may have named another
+   * version.
+   */
+  private static boolean isAtTargetVersion(UpgradeStepOrBuilder step, ServerRecord server) {
+    return !step.getRetry()
+        && !step.getTargetVersion().isEmpty()
+        && step.getTargetVersion().equals(server.getRegistration().getVersion());
+  }
+
+  /** Returns the pending steps of the next wave: of one domain, and retried steps before others. */
+  private List<UpgradeStep.Builder> selectWave(UpgradeDraft draft) {
+    List<UpgradeStep.Builder> eligible =
+        draft.listServerSteps(StepState.STEP_STATE_PENDING).stream()
+            .filter(this::isEligible)
+            .toList();
+    Optional<UpgradeStep.Builder> first =
+        eligible.stream()
+            .filter(UpgradeStep.Builder::getRetry)
+            .findFirst()
+            .or(() -> eligible.stream().findFirst());
+    if (first.isEmpty()) {
+      return List.of();
+    }
+    int domain = getServer(first.get()).getMember().getDomain();
+    return eligible.stream()
+        .filter(
+            step ->
+                step.getRetry() == first.get().getRetry()
+                    && getServer(step).getMember().getDomain() == domain)
+        .limit(draft.getStatus().getWaveSize())
+        .toList();
+  }
+
+  private boolean isEligible(UpgradeStepOrBuilder step) {
+    ServerRecord server = state.findServer(step.getServerId());
+    return server != null
+        && !isAtTargetVersion(step, server)
+        && server.getDecommissionMapVersion() == 0
+        && (!server.getDead() || isFirstRollbackOfUnverifiedServer(step));
+  }
+
+  /** Such a server may be down, and is expected to return with the previous version. */
+  private static boolean isFirstRollbackOfUnverifiedServer(UpgradeStepOrBuilder step) {
+    return step.getRetry() && step.getDrainedIncarnation() == 0;
+  }
+
+  private Optional<String> findWaveObstacle(UpgradeDraft draft, List<UpgradeStep.Builder> wave) {
+    UpgradeStatus.Builder status = draft.getStatus();
+    if (status.getWavesCount() > 0 && applications.hasDiskDurability()) {
+      UpgradeWave lastWave = status.getWaves(status.getWavesCount() - 1);
+      long durationMillis =
+          Math.min(
+              draft.getRestartTimeoutMillis(),
+              lastWave.getEndEpochMillis() - lastWave.getStartEpochMillis());
+      long remainingMillis =
+          lastWaveEndMillis + WAVE_SPACING_FACTOR * durationMillis - clock.getMillis();
+      if (remainingMillis > 0) {
+        return Optional.of(
+            "readers with disk durability get "
+                + (remainingMillis / 1_000 + 1)
+                + " s more to finish");
+      }
+    }
+    return wave.stream()
+        .filter(step -> !isFirstRollbackOfUnverifiedServer(step))
+        .map(this::getServer)
+        .filter(server -> !membership.isLive(server) || server.getDrained())
+        .findFirst()
+        .map(server -> "server '" + Membership.getName(server) + "' is restarting or silent");
+  }
+
+  private Optional<String> tryStartWave(UpgradeDraft draft, List<UpgradeStep.Builder> wave) {
+    UpgradeStatus.Builder status = draft.getStatus();
+    LockRecord.Builder lock =
+        LockRecord.newBuilder()
+            .setLockId(MaintenanceLocks.UPGRADE_LOCK_ID)
+            .setReason(
+                "wave " + (status.getWavesCount() + 1) + " of upgrade " + status.getUpgradeId())
+            .setTtlMillis(draft.getRestartTimeoutMillis());
+    for (UpgradeStep.Builder step : wave) {
+      lock.addServers(
+          LockedServer.newBuilder()
+              .setServerId(step.getServerId())
+              .setIncarnation(chooseDrainedIncarnation(step))
+              .setTargetVersion(step.getTargetVersion()));
+    }
+    Optional<String> obstacle = locks.tryAcquire(lock, wave.stream().map(this::getServer).toList());
+    if (obstacle.isEmpty()) {
+      wave.forEach(
+          step ->
+              step.setDrainedIncarnation(chooseDrainedIncarnation(step))
+                  .setState(StepState.STEP_STATE_RESTARTING));
+      status.addWaves(
+          UpgradeWave.newBuilder()
+              .setDomain(lock.getDomain())
+              .addAllServerIds(wave.stream().map(UpgradeStep.Builder::getServerId).toList())
+              .setStartEpochMillis(clock.getEpochMillis()));
+    }
+    return obstacle;
+  }
+
+  /**
+   * Returns the incarnation that must exit. If a retried server already runs a later one with the
+   * target version, that is the earlier one, so the server is verified and not restarted again.
+   */
+  private long chooseDrainedIncarnation(UpgradeStepOrBuilder step) {
+    RegisterServerRequest registration = getServer(step).getRegistration();
+    return step.getDrainedIncarnation() != 0
+            && Verdict.checkVersion(registration.getVersion(), step.getTargetVersion())
+                .equals(Verdict.PASSED)
+        ? step.getDrainedIncarnation()
+        : registration.getIncarnation();
+  }
+
+  private void updateFlushAhead(UpgradeDraft draft) {
+    Set<Integer> serverIds = new TreeSet<>();
+    if (draft.isRunning() && !draft.isAtWaveLimit()) {
+      selectWave(draft).forEach(step -> serverIds.add(step.getServerId()));
+    }
+    if (!serverIds.equals(flushAheadServerIds)) {
+      flushAheadServerIds = serverIds;
+      membership.requestHeartbeats(serverIds);
+    }
+  }
+
+  private ServerRecord getServer(UpgradeStepOrBuilder step) {
+    return Objects.requireNonNull(state.findServer(step.getServerId()));
+  }
+}

@@ -1,0 +1,107 @@
+package io.faro.coordinator.leader;
+
+import io.faro.coordinator.proto.Change;
+import io.faro.coordinator.proto.UpgradeRecord;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.UpgradeStep;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One edit of the upgrade record, by one pass of the controller. */
+final class UpgradeDraft {
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeDraft.class);
+
+  private final UpgradeRecord original;
+  private final UpgradeStatus.Builder status;
+  private String waitingReason = "";
+
+  UpgradeDraft(UpgradeRecord original) {
+    this.original = original;
+    this.status = original.getStatus().toBuilder();
+  }
+
+  UpgradeStatus.Builder getStatus() {
+    return status;
+  }
+
+  long getRestartTimeoutMillis() {
+    return original.getRestartTimeoutMillis();
+  }
+
+  boolean isRunning() {
+    return status.getState() == UpgradeState.UPGRADE_STATE_RUNNING;
+  }
+
+  List<UpgradeStep.Builder> listServerSteps(StepState state) {
+    return status.getStepsBuilderList().stream()
+        .filter(step -> step.getServerId() != 0 && step.getState() == state)
+        .toList();
+  }
+
+  List<UpgradeStep.Builder> listCoordinatorSteps(StepState state) {
+    return status.getStepsBuilderList().stream()
+        .filter(step -> step.getServerId() == 0 && step.getState() == state)
+        .toList();
+  }
+
+  /** Applies {@code verdict} to a restarting step. A failure pauses the upgrade. */
+  void applyVerdict(UpgradeStep.Builder step, Verdict verdict, boolean timedOut) {
+    String subject =
+        (step.getServerId() == 0 ? "coordinator '" : "server '") + step.getName() + "' ";
+    if (verdict.outcome() == Verdict.Outcome.PASSED) {
+      step.setState(StepState.STEP_STATE_DONE);
+    } else if (verdict.outcome() == Verdict.Outcome.FAILED || timedOut) {
+      String suffix =
+          verdict.outcome() == Verdict.Outcome.FAILED
+              ? ""
+              : " after " + getRestartTimeoutMillis() / 1_000 + " s";
+      step.setState(StepState.STEP_STATE_FAILED).setDetail(verdict.reason() + suffix);
+      pauseForFailure(subject + step.getDetail());
+    } else {
+      setWaitingReason(subject + verdict.reason());
+    }
+  }
+
+  boolean isAtWaveLimit() {
+    return original.getWaveLimit() != 0 && status.getWavesCount() >= original.getWaveLimit();
+  }
+
+  /** Pauses the upgrade if it has run its {@code max_waves}, and returns whether it did. */
+  boolean pauseAtWaveLimit() {
+    boolean reached = isAtWaveLimit();
+    if (reached) {
+      status
+          .setState(UpgradeState.UPGRADE_STATE_PAUSED)
+          .setPauseReason("reached its wave limit after wave " + status.getWavesCount());
+    }
+    return reached;
+  }
+
+  void pauseForFailure(String reason) {
+    LOG.warn("Upgrade {} pauses: {}", status.getUpgradeId(), reason);
+    if (!status.getFailed()) {
+      status.setState(UpgradeState.UPGRADE_STATE_PAUSED).setFailed(true).setPauseReason(reason);
+    }
+  }
+
+  String getWaitingReason() {
+    return waitingReason;
+  }
+
+  /** Keeps the first reason of this pass. */
+  void setWaitingReason(String reason) {
+    if (waitingReason.isEmpty()) {
+      waitingReason = reason;
+    }
+  }
+
+  void writeIfChanged(StateWriter writer) {
+    UpgradeStatus updated = status.build();
+    if (!updated.equals(original.getStatus())) {
+      writer.write(Change.newBuilder().setPutUpgrade(original.toBuilder().setStatus(updated)));
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.faro.coordinator.raft;
+
+import io.faro.coordinator.proto.PeerIdentity;
+import io.faro.core.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/** A coordinator's data directory, locked against other processes until it is closed. */
+final class DataDirectory implements AutoCloseable {
+  private static final String IDENTITY_FILE = "identity";
+
+  private final Path path;
+  private final FileChannel lockChannel;
+
+  private DataDirectory(Path path, FileChannel lockChannel) {
+    this.path = path;
+    this.lockChannel = lockChannel;
+  }
+
+  static DataDirectory open(Path path) throws IOException {
+    Files.createDirectories(path);
+    FileChannel channel =
+        FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new ConfigurationException("another coordinator process is using data-dir " + path);
+    }
+    return new DataDirectory(path, channel);
+  }
+
+  /** Returns the identity, or empty if the coordinator belongs to no group. */
+  Optional<PeerIdentity> readIdentity() throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    if (Files.notExists(file)) {
+      return Optional.empty();
+    }
+    byte[] content = Files.readAllBytes(file);
+    int length = content.length - Integer.BYTES;
+    if (length <= 0
+        || ByteBuffer.wrap(content).getInt(length) != computeChecksum(content, length)) {
+      throw new ConfigurationException(
+          file + " is corrupt; erase data-dir, and the coordinator rejoins its group");
+    }
+    return Optional.of(PeerIdentity.parseFrom(ByteBuffer.wrap(content, 0, length)));
+  }
+
+  /** Replaces the identity atomically and durably. */
+  void writeIdentity(PeerIdentity identity) throws IOException {
+    byte[] message = identity.toByteArray();
+    byte[] content =
+        ByteBuffer.allocate(message.length + Integer.BYTES)
+            .put(message)
+            .putInt(computeChecksum(message, message.length))
+            .array();
+    writeAtomically(path.resolve(IDENTITY_FILE), content);
+  }
+
+  void deleteIdentity() throws IOException {
+    Files.delete(path.resolve(IDENTITY_FILE));
+  }
+
+  /** Each identity has its own Ratis storage, so a new one never reads an earlier one's log. */
+  Path getRaftDirectory(PeerIdentity identity) {
+    return path.resolve("raft-" + identity.getPeerId());
+  }
+
+  static void writeAtomically(Path file, byte[] content) throws IOException {
+    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+    Files.write(temporaryFile, content);
+    sync(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    sync(file.resolveSibling("."));
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockChannel.close();
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private static void sync(Path file) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true);
+    }
+  }
+
+  private static int computeChecksum(byte[] content, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(content, 0, length);
+    return (int) checksum.getValue();
+  }
+}

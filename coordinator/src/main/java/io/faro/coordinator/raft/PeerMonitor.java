@@ -1,0 +1,81 @@
+package io.faro.coordinator.raft;
+
+import com.google.protobuf.MessageLite;
+import io.faro.coordinator.proto.PeerState;
+import io.faro.coordinator.proto.PeerStateRequest;
+import io.faro.core.Address;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.rpc.ConnectionPool;
+import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Polls the other coordinators. One loop calls {@link #poll}; any thread reads the results. */
+final class PeerMonitor {
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Platform platform;
+  private final ConnectionPool pool;
+  private final String ownAddress;
+  private final Map<String, PeerObservation> observationsByAddress = new ConcurrentHashMap<>();
+  private final Set<String> addressesInFlight = ConcurrentHashMap.newKeySet();
+
+  PeerMonitor(Platform platform, ConnectionPool pool, String ownAddress) {
+    this.platform = platform;
+    this.pool = pool;
+    this.ownAddress = ownAddress;
+  }
+
+  /** Polls each of {@code addresses} that has no poll in flight, and forgets all others. */
+  void poll(Set<String> addresses) {
+    observationsByAddress.keySet().retainAll(addresses);
+    for (String address : addresses) {
+      if (!address.equals(ownAddress) && addressesInFlight.add(address)) {
+        PeerObservation observation =
+            observationsByAddress.computeIfAbsent(address, key -> new PeerObservation());
+        call(
+                address,
+                PeerMethods.GET_PEER_STATE,
+                PeerStateRequest.newBuilder().setRequesterAddress(ownAddress).build())
+            .whenComplete(
+                (answer, failure) -> {
+                  if (failure != null) {
+                    observation.recordFailure(
+                        RpcException.from(failure).getError().getMessage(), platform.getNanoTime());
+                  } else if (!answer.getAddress().equals(address)) {
+                    observation.recordFailure(
+                        "its advertised-address is " + answer.getAddress(), platform.getNanoTime());
+                  } else {
+                    observation.recordAnswer(answer, platform.getNanoTime());
+                  }
+                  addressesInFlight.remove(address);
+                });
+      }
+    }
+  }
+
+  PeerObservation getObservation(String address) {
+    return observationsByAddress.getOrDefault(address, new PeerObservation());
+  }
+
+  /** Returns the answer of the leader of {@code groupId} with the highest term, if one answers. */
+  Optional<PeerState> findLeader(String groupId) {
+    return observationsByAddress.values().stream()
+        .flatMap(observation -> observation.findCurrentAnswer().stream())
+        .filter(
+            answer -> answer.getGroupId().equals(groupId) && answer.getVoterAddressesCount() > 0)
+        .max(Comparator.comparingLong(answer -> answer.getPosition().getCurrentTerm()));
+  }
+
+  <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      String address, Method<Q, R> method, Q request) {
+    return pool.getConnection(Address.parse(address))
+        .thenCompose(connection -> connection.call(method, request, CALL_TIMEOUT));
+  }
+}

@@ -1,0 +1,257 @@
+package io.faro.coordinator.raft;
+
+import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.coordinator.proto.PeerIdentity;
+import io.faro.coordinator.proto.RaftMessage;
+import io.faro.coordinator.proto.RaftPosition;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.rpc.Method;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** The Ratis server of one identity. Thread-safe. */
+final class RaftMember implements AutoCloseable {
+  private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
+
+  private final PeerIdentity identity;
+  private final VoteGate gate = new VoteGate();
+  private final RaftStateMachine stateMachine = new RaftStateMachine();
+  private final ClientId clientId = ClientId.randomId();
+  private final RaftRpc rpc;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  /** Starts the server with its gate closed. It blocks while the log is read. */
+  RaftMember(DataDirectory directory, PeerIdentity identity, RaftRpc.Sender sender)
+      throws IOException {
+    this.identity = identity;
+    RaftGroupId groupId = RaftGroupId.valueOf(UUID.fromString(identity.getGroupId()));
+    List<RaftPeer> initialPeers =
+        identity.hasInitialState()
+            ? List.of(newPeer(identity.getPeerId(), identity.getAddress()))
+            : List.of();
+    rpc = new RaftRpc(identity, gate, sender);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(identity.getPeerId()))
+            .setGroup(RaftGroup.valueOf(groupId, initialPeers))
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setStateMachine(stateMachine)
+            .setProperties(newProperties(directory.getRaftDirectory(identity)))
+            .setParameters(RaftRpcType.newParameters(rpc))
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(groupId);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException(
+          "cannot read the Raft log in "
+              + directory
+              + "; if other coordinators have a quorum, erase the directory: "
+              + e,
+          e);
+    }
+  }
+
+  static RaftPeer newPeer(String peerId, String address) {
+    return RaftPeer.newBuilder().setId(peerId).setAddress(address).build();
+  }
+
+  PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  VoteGate getGate() {
+    return gate;
+  }
+
+  RaftStateMachine getStateMachine() {
+    return stateMachine;
+  }
+
+  DivisionInfo getInfo() {
+    return division.getInfo();
+  }
+
+  /** Returns the voters; during a reconfiguration, those of both configurations. */
+  List<RaftPeer> listVoters() {
+    return List.copyOf(division.getRaftConf().getAllPeers());
+  }
+
+  boolean isReconfiguring() {
+    return !division.getRaftConf().getPreviousPeers().isEmpty()
+        || division.getRaftConf().getLogEntryIndex()
+            > division.getRaftLog().getLastCommittedIndex();
+  }
+
+  boolean isVoter() {
+    return division.getRaftConf().getPeer(server.getId()) != null
+        && getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
+  }
+
+  Optional<RaftPeer> findLeader() {
+    return Optional.ofNullable(getInfo().getLeaderId())
+        .map(leaderId -> division.getRaftConf().getPeer(leaderId));
+  }
+
+  RaftPosition getPosition() {
+    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+    if (lastEntry == null) {
+      lastEntry = stateMachine.getLastAppliedTermIndex();
+    }
+    return RaftPosition.newBuilder()
+        .setCurrentTerm(getInfo().getCurrentTerm())
+        .setLastLogTerm(lastEntry.getTerm())
+        .setLastLogIndex(lastEntry.getIndex())
+        .build();
+  }
+
+  /** Returns the state after every entry of the local log, committed or not. */
+  StateSnapshot readLatestState() throws IOException {
+    long appliedIndex;
+    ClusterState state;
+    synchronized (stateMachine) {
+      appliedIndex = stateMachine.getLastAppliedTermIndex().getIndex();
+      state = ClusterState.fromSnapshot(stateMachine.getSnapshot());
+    }
+    RaftLog log = division.getRaftLog();
+    for (long index = appliedIndex + 1; index < log.getNextIndex(); index++) {
+      LogEntryProto entry = log.get(index);
+      if (entry.hasStateMachineLogEntry()) {
+        state.applyBatch(RaftStateMachine.parseBatch(entry));
+      }
+    }
+    return state.toSnapshot();
+  }
+
+  RaftMessage receive(Method<RaftMessage, RaftMessage> method, RaftMessage message)
+      throws IOException {
+    return rpc.receive(server, method, message);
+  }
+
+  CompletableFuture<Boolean> append(ChangeBatch batch) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(server.getId())
+            .setGroupId(getGroupId())
+            .setCallId(CallId.getAndIncrement())
+            .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(batch.toByteArray())))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    return submit(() -> server.submitClientRequestAsync(request))
+        .thenApply(
+            reply -> reply.getMessage().getContent().equals(RaftStateMachine.APPLIED.getContent()));
+  }
+
+  CompletableFuture<RaftClientReply> setVoters(List<RaftPeer> voters) {
+    return submit(
+        () ->
+            server.setConfigurationAsync(
+                new SetConfigurationRequest(
+                    clientId, server.getId(), getGroupId(), CallId.getAndIncrement(), voters)));
+  }
+
+  CompletableFuture<RaftClientReply> transferLeadership(RaftPeerId targetId) {
+    return submit(
+        () ->
+            server.transferLeadershipAsync(
+                new TransferLeadershipRequest(
+                    clientId,
+                    server.getId(),
+                    getGroupId(),
+                    CallId.getAndIncrement(),
+                    targetId,
+                    TRANSFER_TIMEOUT_MILLIS)));
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private RaftGroupId getGroupId() {
+    return division.getMemberId().getGroupId();
+  }
+
+  /** Returns a future that fails unless the request succeeds. */
+  private static CompletableFuture<RaftClientReply> submit(
+      Callable<CompletableFuture<RaftClientReply>> request) {
+    try {
+      return request
+          .call()
+          .thenCompose(
+              reply ->
+                  reply.isSuccess()
+                      ? CompletableFuture.completedFuture(reply)
+                      : CompletableFuture.failedFuture(
+                          new IOException("Ratis refused the request", reply.getException())));
+    } catch (Exception e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static RaftProperties newProperties(Path storageDirectory) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+
+    // Two election rounds fit into the 5 s failover target.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(1_000));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(2_000));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toMillis(150));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toMillis(300));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, toMillis(250));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toMillis(2_000));
+    // By default Ratis closes itself after a pause of 60 s.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    // The first coordinator adds the other two at once. They catch up before they count.
+    RaftServerConfigKeys.LeaderElection.setMemberMajorityAdd(properties, true);
+
+    // Without metadata entries, a change costs one log entry and one sync instead of two.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, SizeInBytes.valueOf("1MB"));
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 5_000);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    return properties;
+  }
+
+  private static TimeDuration toMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

@@ -1,0 +1,379 @@
+package io.faro.coordinator.raft;
+
+import com.google.protobuf.MessageLite;
+import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.coordinator.proto.JoinRequest;
+import io.faro.coordinator.proto.PeerIdentity;
+import io.faro.coordinator.proto.PeerState;
+import io.faro.coordinator.proto.PeerStateRequest;
+import io.faro.coordinator.proto.RaftMessage;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.core.Address;
+import io.faro.core.Version;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.ConnectionPool;
+import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.RpcService;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.ratis.protocol.RaftPeer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The Raft side of a coordinator process. With an empty data directory it waits until a leader adds
+ * it under a new peer id. With an existing one it stays behind its {@link VoteGate} until its peers
+ * have shown that the directory is current, or until it has caught up.
+ */
+public final class RaftNode implements ReplicatedLog, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Ratis closes a removed member. This many polls tell that apart from a failure. */
+  private static final int POLLS_AFTER_CLOSE = 30;
+
+  private static final int POLLS_PER_WARNING = 100;
+  private static final int RECEIVER_THREAD_COUNT = 4;
+
+  /** What the node asks of its process. */
+  public interface Listener {
+    /** An upgrade has ordered this process to exit and start with {@code targetVersion}. */
+    void onRestartOrdered(String targetVersion);
+
+    void onRemoved();
+
+    void onFailed(Throwable failure);
+  }
+
+  private final Platform platform;
+  private final DataDirectory directory;
+  private final PeerState processState;
+  private final Listener listener;
+  private final EventLoop loop;
+  private final Executor receiverExecutor;
+  private final PeerMonitor monitor;
+  private final GroupManager groupManager;
+  private volatile @Nullable RaftMember member;
+  private volatile List<String> unansweredAddresses = List.of();
+  private boolean initialStateStored;
+  private boolean closed;
+  private int closedPollCount;
+  private long pollCount;
+
+  /** Locks the data directory. {@code client} must have the cluster credential. */
+  public RaftNode(
+      RpcClient client, Path dataDirectory, Address address, String httpAddress, Listener listener)
+      throws IOException {
+    this.platform = client.platform();
+    this.directory = DataDirectory.open(dataDirectory);
+    this.listener = listener;
+    this.processState =
+        PeerState.newBuilder()
+            .setAddress(address.toString())
+            .setHttpAddress(httpAddress)
+            .setVersion(Version.CURRENT)
+            .setIncarnation(platform.getRandom().nextLong(1, Long.MAX_VALUE))
+            .setPosition(VoteGate.EMPTY_POSITION)
+            .build();
+    this.loop = platform.newEventLoop("raft-peers");
+    this.receiverExecutor = platform.newBlockingExecutor("raft-receiver", RECEIVER_THREAD_COUNT);
+    this.monitor =
+        new PeerMonitor(
+            platform, new ConnectionPool(client, loop, (id, message) -> {}), address.toString());
+    this.groupManager = new GroupManager(loop, monitor, () -> getMember(), () -> describeSelf());
+  }
+
+  /** Reads the log, and adds the procedures between coordinators to {@code service}. */
+  public synchronized void start(RpcService service) throws IOException {
+    Optional<PeerIdentity> identity = directory.readIdentity();
+    if (identity.isPresent()) {
+      startExistingMember(identity.get());
+    }
+    for (Method<RaftMessage, RaftMessage> method :
+        List.of(
+            PeerMethods.REQUEST_VOTE,
+            PeerMethods.APPEND_ENTRIES,
+            PeerMethods.INSTALL_SNAPSHOT,
+            PeerMethods.START_ELECTION)) {
+      service.handle(
+          method,
+          call -> answerBlocking(call, () -> getMember().receive(method, call.getRequest())));
+    }
+    service.handle(
+        PeerMethods.JOIN, call -> answerBlocking(call, () -> joinGroup(call.getRequest())));
+    service.handle(
+        PeerMethods.GET_PEER_STATE,
+        call ->
+            call.completeWith(
+                CompletableFuture.supplyAsync(() -> answerPoll(call.getRequest()), loop)));
+    service.handle(
+        PeerMethods.RESTART,
+        call -> {
+          call.respond(Empty.getDefaultInstance());
+          if (call.getRequest().getIncarnation() == processState.getIncarnation()) {
+            listener.onRestartOrdered(call.getRequest().getTargetVersion());
+          }
+        });
+    loop.scheduleRepeating(POLL_INTERVAL, this::pollPeers);
+  }
+
+  public CoordinatorGroup getGroup() {
+    return groupManager;
+  }
+
+  /** Returns whether this coordinator is a voter whose log is known to be current. */
+  public boolean isCaughtUp() {
+    RaftMember current = member;
+    return current != null && current.getGate().isCaughtUp() && current.isVoter();
+  }
+
+  /** Passes the leadership on, if this coordinator has it and a follower is ready. */
+  public CompletableFuture<?> handOverLeadership() {
+    return getLeaderTerm() == 0
+        ? CompletableFuture.completedFuture(null)
+        : groupManager.transferLeadership(groupManager.listAddresses());
+  }
+
+  @Override
+  public long getLeaderTerm() {
+    RaftMember current = member;
+    return current != null && current.getInfo().isLeaderReady()
+        ? current.getInfo().getCurrentTerm()
+        : 0;
+  }
+
+  @Override
+  public String getLeaderAddress() {
+    return Optional.ofNullable(member)
+        .flatMap(RaftMember::findLeader)
+        .map(RaftPeer::getAddress)
+        .filter(address -> !address.equals(processState.getAddress()))
+        .orElse("");
+  }
+
+  @Override
+  public String describeMissingLeader() {
+    RaftMember current = member;
+    String subject = "coordinator " + processState.getAddress();
+    if (current == null) {
+      return subject
+          + " has an empty data-dir and waits for a leader to add it; a new cluster needs 'faro coordinator init' on one coordinator";
+    }
+    return current.getGate().hasFloor()
+        ? subject + " knows no leader"
+        : subject
+            + " restarted, and does not vote until it hears from "
+            + unansweredAddresses
+            + "; start them, if necessary with empty data directories, or use 'faro coordinator recover'";
+  }
+
+  @Override
+  public StateSnapshot getCommittedState() {
+    return getMember().getStateMachine().getSnapshot();
+  }
+
+  @Override
+  public StateSnapshot getInitialState() {
+    return getMember().getIdentity().getInitialState();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> append(ChangeBatch batch) {
+    return getMember().append(batch);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    closed = true;
+    try (directory) {
+      if (member != null) {
+        member.close();
+      }
+    }
+  }
+
+  private void startExistingMember(PeerIdentity identity) throws IOException {
+    if (!identity.getAddress().equals(processState.getAddress())) {
+      throw new ConfigurationException(
+          "data-dir %s belongs to the coordinator at %s, not %s; to move a coordinator, add the new address with an empty data-dir and remove the old one"
+              .formatted(directory, identity.getAddress(), processState.getAddress()));
+    }
+    RaftMember started = new RaftMember(directory, identity, monitor::call);
+    if (started.listVoters().isEmpty()) {
+      LOG.warn("The Raft log in {} is empty, so this coordinator joins as a new member", directory);
+      started.close();
+      directory.deleteIdentity();
+    } else {
+      initialStateStored = identity.hasInitialState();
+      member = started;
+    }
+  }
+
+  /** A new peer id has promised nothing, so its gate opens at once. */
+  private synchronized Empty joinGroup(JoinRequest request) throws IOException {
+    if (member == null && !closed) {
+      PeerIdentity identity =
+          GroupBootstrap.newIdentity(
+                  platform,
+                  UUID.fromString(request.getGroupId()).toString(),
+                  processState.getAddress())
+              .build();
+      LOG.info("Joining Raft group {} as peer {}", identity.getGroupId(), identity.getPeerId());
+      directory.writeIdentity(identity);
+      RaftMember started = new RaftMember(directory, identity, monitor::call);
+      started.getGate().offerFloor(VoteGate.EMPTY_POSITION);
+      member = started;
+    }
+    return Empty.getDefaultInstance();
+  }
+
+  private void pollPeers() {
+    RaftMember current = member;
+    if (++pollCount % POLLS_PER_WARNING == 0
+        && getLeaderTerm() == 0
+        && getLeaderAddress().isEmpty()) {
+      LOG.warn("No leader: {}", describeMissingLeader());
+    }
+    if (current == null) {
+      return;
+    }
+    Optional<PeerState> leader =
+        monitor
+            .findLeader(current.getIdentity().getGroupId())
+            .filter(
+                answer ->
+                    answer.getPosition().getCurrentTerm() >= current.getInfo().getCurrentTerm());
+    Set<String> addresses = groupManager.listAddresses();
+    leader.ifPresent(answer -> addresses.addAll(answer.getVoterAddressesList()));
+    monitor.poll(addresses);
+    if (leader.filter(PeerState::getRequesterRemoved).isPresent()) {
+      listener.onRemoved();
+    } else if (!current.getInfo().isAlive()) {
+      if (++closedPollCount == POLLS_AFTER_CLOSE) {
+        listener.onFailed(
+            new IOException("the Raft server has stopped; see its earlier log messages"));
+      }
+    } else if (!current.getGate().isCaughtUp()) {
+      advanceGate(
+          current,
+          leader
+              .<List<String>>map(PeerState::getVoterAddressesList)
+              .orElseGet(() -> listVoterAddresses(current)));
+    } else if (initialStateStored && current.getStateMachine().hasCluster()) {
+      discardInitialState(current.getIdentity());
+    }
+  }
+
+  /**
+   * An erased peer counts as an answer: it is the one disk failure that the group tolerates. A peer
+   * of another group does not, because that group may have replaced this one.
+   */
+  private void advanceGate(RaftMember current, List<String> voterAddresses) {
+    List<PeerState> answers = new ArrayList<>();
+    List<String> unanswered = new ArrayList<>();
+    for (String address : voterAddresses) {
+      if (!address.equals(processState.getAddress())) {
+        monitor
+            .getObservation(address)
+            .findCurrentAnswer()
+            .filter(
+                answer ->
+                    answer.getGroupId().isEmpty()
+                        || answer.getGroupId().equals(current.getIdentity().getGroupId()))
+            .ifPresentOrElse(answers::add, () -> unanswered.add(address));
+      }
+    }
+    unansweredAddresses = unanswered;
+    VoteGate.computeFloor(answers.size() + unanswered.size(), answers)
+        .ifPresent(current.getGate()::offerFloor);
+    current.getGate().recordOwnPosition(current.getPosition());
+  }
+
+  /** Without its initial state, an identity whose log is lost cannot start the group again. */
+  private void discardInitialState(PeerIdentity identity) {
+    initialStateStored = false;
+    receiverExecutor.execute(
+        () -> {
+          try {
+            directory.writeIdentity(identity.toBuilder().clearInitialState().build());
+          } catch (IOException e) {
+            listener.onFailed(e);
+          }
+        });
+  }
+
+  private PeerState answerPoll(PeerStateRequest request) {
+    PeerState.Builder state = describeSelf().toBuilder();
+    monitor
+        .getObservation(request.getRequesterAddress())
+        .findWitnessedPosition(platform.getNanoTime())
+        .ifPresent(state::setRequesterPosition);
+    if (getLeaderTerm() != 0) {
+      state
+          .addAllVoterAddresses(listVoterAddresses(getMember()))
+          .setRequesterRemoved(groupManager.isRemoved(request.getRequesterAddress()));
+    }
+    return state.build();
+  }
+
+  private PeerState describeSelf() {
+    RaftMember current = member;
+    if (current == null) {
+      return processState;
+    }
+    return processState.toBuilder()
+        .setGroupId(current.getIdentity().getGroupId())
+        .setPeerId(current.getIdentity().getPeerId())
+        .setPosition(current.getPosition())
+        .setReplicating(current.getGate().hasFloor())
+        .setCaughtUp(isCaughtUp())
+        .build();
+  }
+
+  /** Each peer has few requests in flight, which bounds the executor's queue. */
+  private <R extends MessageLite> void answerBlocking(Call<?, R> call, Callable<R> handler) {
+    receiverExecutor.execute(
+        () -> {
+          try {
+            call.respond(handler.call());
+          } catch (Exception e) {
+            call.fail(
+                new RpcException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    Objects.requireNonNullElse(e.getMessage(), e.toString())));
+          }
+        });
+  }
+
+  private RaftMember getMember() {
+    RaftMember current = member;
+    if (current == null) {
+      throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, describeMissingLeader());
+    }
+    return current;
+  }
+
+  private static List<String> listVoterAddresses(RaftMember member) {
+    return member.listVoters().stream().map(RaftPeer::getAddress).distinct().toList();
+  }
+}

@@ -1,0 +1,244 @@
+package io.faro.coordinator.raft;
+
+import com.google.protobuf.ByteString;
+import io.faro.coordinator.proto.PeerIdentity;
+import io.faro.coordinator.proto.RaftMessage;
+import io.faro.coordinator.proto.RaftPosition;
+import io.faro.core.Address;
+import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.RpcException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+
+/**
+ * Carries Ratis's requests over Faro's authenticated transport, and passes those of both directions
+ * through the {@link VoteGate}. Every call blocks its thread, as Ratis expects.
+ */
+final class RaftRpc implements RaftServerRpc {
+  /** Sends a request to the coordinator at an address. The future always completes. */
+  interface Sender {
+    CompletableFuture<RaftMessage> send(
+        String address, Method<RaftMessage, RaftMessage> method, RaftMessage request);
+  }
+
+  private final PeerIdentity identity;
+  private final VoteGate gate;
+  private final Sender sender;
+  private final Map<RaftPeerId, String> addressesById = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, TermIndex> acknowledgedById = new ConcurrentHashMap<>();
+
+  RaftRpc(PeerIdentity identity, VoteGate gate, Sender sender) {
+    this.identity = identity;
+    this.gate = gate;
+    this.sender = sender;
+  }
+
+  /** Passes a received request to {@code server}, and returns its reply. */
+  RaftMessage receive(
+      RaftServer server, Method<RaftMessage, RaftMessage> method, RaftMessage message)
+      throws IOException {
+    ByteBuffer body = message.getBody().asReadOnlyByteBuffer();
+    if (method.equals(PeerMethods.REQUEST_VOTE)) {
+      RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
+      checkReceived(request.getServerRequest(), acceptsCandidate(request));
+      return encode(server.requestVote(request));
+    }
+    if (method.equals(PeerMethods.APPEND_ENTRIES)) {
+      AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
+      checkReceived(request.getServerRequest(), gate.acceptsLeader(request.getLeaderTerm()));
+      return encode(server.appendEntries(request));
+    }
+    if (method.equals(PeerMethods.INSTALL_SNAPSHOT)) {
+      InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
+      checkReceived(request.getServerRequest(), gate.acceptsLeader(request.getLeaderTerm()));
+      return encode(server.installSnapshot(request));
+    }
+    StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.parseFrom(body);
+    checkReceived(request.getServerRequest(), gate.isCaughtUp());
+    return encode(server.startLeaderElection(request));
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    checkGate(acceptsCandidate(request));
+    return send(
+        PeerMethods.REQUEST_VOTE,
+        request.getServerRequest(),
+        request,
+        RequestVoteReplyProto.parser());
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    AppendEntriesReplyProto reply =
+        send(
+            PeerMethods.APPEND_ENTRIES,
+            request.getServerRequest(),
+            request,
+            AppendEntriesReplyProto.parser());
+    RaftPeerId followerId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
+    if (reply.getResult() == AppendResult.SUCCESS) {
+      // A follower answers a heartbeat with the end of its log, which may hold stale entries, and
+      // Ratis 3.2 would count those as replicated. Only the entries of this request were compared.
+      long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
+      reply =
+          request.getEntriesCount() > 0
+              ? reply
+              : reply.toBuilder().setNextIndex(previousIndex + 1).build();
+      acknowledgedById.put(
+          followerId, TermIndex.valueOf(request.getLeaderTerm(), reply.getNextIndex() - 1));
+    } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
+      TermIndex acknowledged = acknowledgedById.remove(followerId);
+      if (acknowledged != null
+          && acknowledged.getTerm() == request.getLeaderTerm()
+          && reply.getNextIndex() <= acknowledged.getIndex()) {
+        // Ratis does not resend acknowledged entries, but an unchecked exception resets its
+        // appender.
+        throw new IllegalStateException(
+            "follower "
+                + followerId
+                + " has an old disk: it lacks entries up to "
+                + acknowledged.getIndex());
+      }
+    }
+    return reply;
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return send(
+        PeerMethods.INSTALL_SNAPSHOT,
+        request.getServerRequest(),
+        request,
+        InstallSnapshotReplyProto.parser());
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return send(
+        PeerMethods.START_ELECTION,
+        request.getServerRequest(),
+        request,
+        StartLeaderElectionReplyProto.parser());
+  }
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {
+    peers.forEach(peer -> addressesById.put(peer.getId(), peer.getAddress()));
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    Address address = Address.parse(identity.getAddress());
+    return InetSocketAddress.createUnresolved(address.host(), address.port());
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RaftRpcType();
+  }
+
+  // The process owns the listener and the connections, so the next three have nothing to do.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void handleException(RaftPeerId serverId, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  private boolean acceptsCandidate(RequestVoteRequestProto request) {
+    RaftPosition candidate =
+        RaftPosition.newBuilder()
+            .setCurrentTerm(request.getCandidateTerm())
+            .setLastLogTerm(request.getCandidateLastEntry().getTerm())
+            .setLastLogIndex(request.getCandidateLastEntry().getIndex())
+            .build();
+    return gate.acceptsCandidate(candidate, request.getPreVote());
+  }
+
+  /** An erased coordinator has its predecessor's address, and must not answer in its name. */
+  private void checkReceived(RaftRpcRequestProto header, boolean passesGate) throws IOException {
+    if (!header.getReplyId().toStringUtf8().equals(identity.getPeerId())) {
+      throw new PeerException(
+          "peer "
+              + header.getReplyId().toStringUtf8()
+              + " was replaced by "
+              + identity.getPeerId());
+    }
+    checkGate(passesGate);
+  }
+
+  private void checkGate(boolean passesGate) throws IOException {
+    if (!passesGate) {
+      throw new PeerException(
+          identity.getAddress() + " restarted, and cannot yet rule out that it has an old disk");
+    }
+  }
+
+  private <R> R send(
+      Method<RaftMessage, RaftMessage> method,
+      RaftRpcRequestProto header,
+      MessageLite request,
+      Parser<R> replyParser)
+      throws IOException {
+    String address = addressesById.get(RaftPeerId.valueOf(header.getReplyId()));
+    if (address == null) {
+      throw new PeerException(
+          "peer " + header.getReplyId().toStringUtf8() + " has no known address");
+    }
+    try {
+      return replyParser.parseFrom(
+          sender.send(address, method, encode(request)).get().getBody().toByteArray());
+    } catch (ExecutionException e) {
+      throw new PeerException(RpcException.from(e).getError().getMessage());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(method.name() + " was interrupted");
+    }
+  }
+
+  private static RaftMessage encode(MessageLite message) {
+    return RaftMessage.newBuilder().setBody(ByteString.copyFrom(message.toByteArray())).build();
+  }
+
+  /** An expected failure, which Ratis logs at each retry. It therefore has no stack trace. */
+  private static final class PeerException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    PeerException(String message) {
+      super(message);
+      setStackTrace(new StackTraceElement[0]);
+    }
+  }
+}

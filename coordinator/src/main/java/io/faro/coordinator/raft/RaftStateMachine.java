@@ -1,0 +1,120 @@
+package io.faro.coordinator.raft;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.ClusterState;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+
+/** Applies the Raft log to a {@link ClusterState}, and keeps snapshots of it. */
+final class RaftStateMachine extends BaseStateMachine {
+  /** The reply to a batch that took effect. */
+  static final Message APPLIED = Message.valueOf("applied");
+
+  private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private ClusterState state = new ClusterState();
+
+  synchronized StateSnapshot getSnapshot() {
+    return state.toSnapshot();
+  }
+
+  synchronized boolean hasCluster() {
+    return state.hasCluster();
+  }
+
+  static ChangeBatch parseBatch(LogEntryProto entry) throws InvalidProtocolBufferException {
+    return ChangeBatch.parseFrom(
+        entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    getLifeCycle()
+        .startAndTransition(
+            () -> {
+              super.initialize(server, groupId, raftStorage);
+              storage.init(raftStorage);
+              loadSnapshot();
+            });
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public synchronized CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    try {
+      boolean applied = state.applyBatch(parseBatch(entry));
+
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+      return CompletableFuture.completedFuture(applied ? APPLIED : Message.EMPTY);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException("Raft log entry " + entry.getIndex() + " is malformed", e);
+    }
+  }
+
+  /** Ratis calls this on the thread that applies entries, so the state matches the position. */
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex position = getLastAppliedTermIndex();
+    File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
+    DataDirectory.writeAtomically(file.toPath(), getSnapshot().toByteArray());
+    FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
+    return position.getIndex();
+  }
+
+  /** Ratis requires the paused state while it installs a snapshot from the leader. */
+  @Override
+  public void pause() {
+    getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
+    getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    getLifeCycle().startAndTransition(this::loadSnapshot);
+  }
+
+  private void loadSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
+    if (snapshot == null) {
+      return;
+    }
+    Path file = snapshot.getFile().getPath();
+    // A crash may have come between writing the snapshot and writing its digest.
+    if (snapshot.getFile().getFileDigest() != null) {
+      MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+    }
+    ClusterState loaded =
+        ClusterState.fromSnapshot(StateSnapshot.parseFrom(Files.readAllBytes(file)));
+    synchronized (this) {
+      state = loaded;
+
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+  }
+}
