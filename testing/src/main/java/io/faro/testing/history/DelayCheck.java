@@ -72,11 +72,14 @@ final class DelayCheck {
 
   private boolean isLimited(Wait wait) {
     List<Fault> faults = job.findFaults(wait.time());
-    boolean singleCopyRead =
-        wait.operation() == Operation.READ && job.getDurability() == Durability.DISK;
-    return singleCopyRead
+    // Without a second copy, a read waits for each server that may hold a missing block.
+    boolean waitsForServer =
+        wait.operation() == Operation.READ
+            && (job.getDurability() == Durability.DISK
+                || !job.findLossCauses(wait.time().endMillis()).isEmpty());
+    return waitsForServer
         ? faults.isEmpty()
-        : faults.stream().allMatch(fault -> fault.impact().affectsOneDomain());
+        : faults.stream().allMatch(fault -> fault.impact().hasDelayLimit());
   }
 
   private void checkLength(Promise promise, Interval time, long limitMillis) {

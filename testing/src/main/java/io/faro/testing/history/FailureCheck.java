@@ -29,7 +29,7 @@ final class FailureCheck {
       report(Promise.NO_FAILED_JOB, "it started at " + job.start().timeMillis() + " and hung");
     }
     for (JobEnd end : ends) {
-      checkFailure("the job", getTimeSinceStart(end.timeMillis()), end.failure());
+      checkFailure("the job", job.getTimeSinceStart(end.timeMillis()), end.failure());
     }
     for (Attempt attempt : job.getEvents(Attempt.class)) {
       checkFailure("attempt " + attempt.attemptId(), attempt.time(), attempt.failure());
@@ -50,10 +50,7 @@ final class FailureCheck {
     }
     String evidence =
         "the read of " + read.partitions() + " at " + read.time() + " failed: " + failure;
-    List<Fault> lossCauses =
-        job.findFaults(getTimeSinceStart(read.time().endMillis())).stream()
-            .filter(fault -> fault.impact().allowsLoss(job.getDurability()))
-            .toList();
+    List<Fault> lossCauses = job.findLossCauses(read.time().endMillis());
     boolean concurrentLoss = lossCauses.stream().anyMatch(f -> f.time().overlaps(read.time()));
     boolean serversDown = concurrentLoss || overlapsLongOutage(read.time());
     if (failure.type() == Failure.Type.DATA_LOSS) {
@@ -74,10 +71,6 @@ final class FailureCheck {
         .noneMatch(match -> read.partitions().contains(Integer.parseInt(match.group(1))))) {
       report(Promise.EXPLICIT_LOSS, "the error names no partition of the read; " + evidence);
     }
-  }
-
-  private Interval getTimeSinceStart(long endMillis) {
-    return new Interval(job.start().timeMillis(), endMillis);
   }
 
   private boolean overlapsLongOutage(Interval time) {

@@ -17,6 +17,8 @@ public enum Impact {
   ONE_COPY_ERASED,
   /** As {@link #ONE_COPY_ERASED}, but a reader may find the damage only when it fetches a block. */
   ONE_COPY_CORRUPTED,
+  /** As {@link #ONE_COPY_CORRUPTED}, but operations on the disk first wait for its timeout. */
+  DISK_HUNG,
   /** Any shuffle that existed may be lost. */
   ALL_COPIES_ERASED,
   /** As {@link #ALL_COPIES_ERASED}, but a reader may find the damage only when it fetches. */
@@ -25,17 +27,17 @@ public enum Impact {
   boolean allowsLoss(Durability durability) {
     return switch (this) {
       case MASKED, OUTAGE, LONG_OUTAGE -> false;
-      case ONE_COPY_ERASED, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
+      case ONE_COPY_ERASED, ONE_COPY_CORRUPTED, DISK_HUNG -> durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
     };
   }
 
   boolean isCorruption() {
-    return this == ONE_COPY_CORRUPTED || this == ALL_COPIES_CORRUPTED;
+    return this == ONE_COPY_CORRUPTED || this == DISK_HUNG || this == ALL_COPIES_CORRUPTED;
   }
 
-  /** Returns whether the other servers keep serving. */
-  boolean affectsOneDomain() {
+  /** Returns whether the 5 s limits apply. */
+  boolean hasDelayLimit() {
     return this == MASKED || this == ONE_COPY_ERASED || this == ONE_COPY_CORRUPTED;
   }
 }

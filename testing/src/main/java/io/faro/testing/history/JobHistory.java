@@ -49,6 +49,17 @@ record JobHistory(JobStart start, List<JobEvent> events, List<Fault> faults) {
     return faults.stream().filter(fault -> fault.time().overlaps(time)).toList();
   }
 
+  /** Returns the faults that may have destroyed every copy of a block by {@code endMillis}. */
+  List<Fault> findLossCauses(long endMillis) {
+    return findFaults(getTimeSinceStart(endMillis)).stream()
+        .filter(fault -> fault.impact().allowsLoss(getDurability()))
+        .toList();
+  }
+
+  Interval getTimeSinceStart(long endMillis) {
+    return new Interval(start.timeMillis(), endMillis);
+  }
+
   Violation newViolation(Promise promise, String evidence) {
     return new Violation(promise, start.job(), evidence);
   }
