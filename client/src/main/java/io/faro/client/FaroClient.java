@@ -1,54 +1,233 @@
 package io.faro.client;
 
+import io.faro.client.driver.LeasedApplication;
+import io.faro.client.read.MissingAttemptSearch;
+import io.faro.client.read.PrefetchingReader;
+import io.faro.client.session.ClientContext;
+import io.faro.client.write.AttemptWriter;
 import io.faro.core.Address;
+import io.faro.core.block.AttemptSet;
 import io.faro.core.config.Configuration;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
 import io.faro.transport.auth.Credential;
+import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
+import io.faro.transport.net.Tls;
+import io.faro.transport.net.TlsOptions;
+import io.faro.transport.proto.RegisterApplicationResponse;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The client of one process, shared by its tasks and applications. Thread-safe. */
-@SuppressWarnings("DoNotCallSuggester")
+/**
+ * The client of one process, shared by its tasks and applications. The tasks of an application
+ * share one connection to each server, the knowledge of its availability, and pushes. Thread-safe.
+ */
 public final class FaroClient implements AutoCloseable {
-  public FaroClient(Platform platform, Network network, EventLoop loop, ClientSettings settings) {}
+  private static final int MAX_DEFAULT_IO_THREADS = 8;
 
+  private final ClientContext context;
+  private final Map<Long, Session> sessionsByApplicationId = new LinkedHashMap<>();
+  private final CompletableFuture<Void> closed = new CompletableFuture<>();
+  private final boolean ownsThreads;
+  private boolean closing;
+
+  /** Creates a client that owns no threads. Many clients may share the arguments. */
+  public FaroClient(Platform platform, Network network, EventLoop loop, ClientSettings settings) {
+    this(platform, network, loop, settings, new ClientListener() {});
+  }
+
+  /** Creates a client that owns no threads, and reports its events to {@code listener}. */
   public FaroClient(
       Platform platform,
       Network network,
       EventLoop loop,
       ClientSettings settings,
-      ClientListener listener) {}
-
-  public static FaroClient open(Configuration configuration) {
-    throw new UnsupportedOperationException();
+      ClientListener listener) {
+    this(ClientContext.create(platform, network, loop, settings, listener), false);
   }
 
+  private FaroClient(ClientContext context, boolean ownsThreads) {
+    this.context = context;
+    this.ownsThreads = ownsThreads;
+  }
+
+  /** Creates a client with its own daemon threads, from values of {@link ClientOptions#ALL}. */
+  public static FaroClient open(Configuration configuration) {
+    ClientSettings settings = ClientSettings.from(configuration);
+    int ioThreadCount =
+        configuration
+            .find(ClientOptions.IO_THREADS)
+            .orElse(Math.min(MAX_DEFAULT_IO_THREADS, Runtime.getRuntime().availableProcessors()));
+    Network network =
+        new NettyNetwork(ioThreadCount, Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)));
+    Platform platform = new SystemPlatform();
+    EventLoop loop = platform.newEventLoop("client");
+    return new FaroClient(
+        ClientContext.create(platform, network, loop, settings, new ClientListener() {}), true);
+  }
+
+  /**
+   * Registers an application, whose driver this process then is. The future fails with a {@link
+   * FaroException} if no coordinator accepts it within the request timeout.
+   *
+   * @param credential a client credential
+   */
   public CompletableFuture<Application> registerApplication(
       List<Address> coordinators, Supplier<Credential> credential, ApplicationInfo info) {
-    throw new UnsupportedOperationException();
+    checkOpen();
+    return LeasedApplication.register(
+        context, coordinators, credential, info, this::startApplication);
   }
 
+  /**
+   * Starts a map attempt, which the caller must commit or close.
+   *
+   * @param attemptId not negative, and never used before in this shuffle
+   */
   public MapWriter newWriter(ShuffleHandle handle, long attemptId) {
-    throw new UnsupportedOperationException();
+    if (!AttemptSet.ALL.contains(attemptId)) {
+      throw new IllegalArgumentException(
+          "attemptId must be from 0 to Long.MAX_VALUE - 1, got " + attemptId);
+    }
+    Session session = getSession(handle);
+    AttemptWriter writer =
+        new AttemptWriter(session.getServers(), session.getPusher(), handle, attemptId);
+    session.addUser(
+        writer.getEndFuture(), reason -> writer.abort(String.valueOf(reason.getMessage())));
+    return writer;
   }
 
+  /** Starts a read, which prefetches at once. The caller must read it to its end or close it. */
   public ShuffleReader newReader(ShuffleHandle handle, ReadRequest request) {
-    throw new UnsupportedOperationException();
+    checkPartitions(handle, request);
+    Session session = getSession(handle);
+    PrefetchingReader reader = new PrefetchingReader(session.getServers(), handle, request);
+    session.addUser(reader.getEndFuture(), reader::onFailed);
+    reader.start();
+    return reader;
   }
 
+  /**
+   * Returns, in ascending order, the attempts of {@code request} with a block that no available
+   * server lists. After a {@link MissingDataException}, a driver uses it to recompute all affected
+   * maps at once. It transfers only indexes, and so does not find corrupt blocks.
+   *
+   * @param timeout how long to wait for unavailable servers
+   */
   public CompletableFuture<long[]> findMissingAttempts(
       ShuffleHandle handle, ReadRequest request, Duration timeout) {
-    throw new UnsupportedOperationException();
+    checkPartitions(handle, request);
+    Session session = getSession(handle);
+    MissingAttemptSearch search =
+        new MissingAttemptSearch(session.getServers(), handle, request, timeout);
+    session.addUser(search.getResult(), search::onFailed);
+    search.start();
+    return search.getResult();
   }
 
   public ClientStatistics getStatistics() {
-    throw new UnsupportedOperationException();
+    return context.metrics().getStatistics();
   }
 
+  /**
+   * Fails the open writers and readers, and stops renewing leases; it ends no application. A client
+   * from {@link #open} also waits for its threads, so no callback of its futures may close it.
+   */
   @Override
-  public void close() {}
+  public void close() {
+    List<Session> sessions;
+    synchronized (this) {
+      if (closing) {
+        return;
+      }
+      closing = true;
+      sessions = List.copyOf(sessionsByApplicationId.values());
+      sessionsByApplicationId.clear();
+    }
+    context
+        .loop()
+        .execute(
+            () -> {
+              try {
+                sessions.forEach(
+                    session -> session.close(new FaroException("the client is closed")));
+              } finally {
+                // The tasks that free the aborted writers' slices run first.
+                context.loop().execute(() -> closed.complete(null));
+              }
+            });
+    if (ownsThreads) {
+      closed.join();
+      context.network().close();
+      context.platform().close();
+    }
+  }
+
+  private Application startApplication(
+      RegisterApplicationResponse response, List<Address> coordinators) {
+    Credential credential = Credential.decode(response.getToken());
+    Session session = getSession(response.getApplicationId(), () -> credential);
+    LeasedApplication.Owner owner =
+        new LeasedApplication.Owner() {
+          @Override
+          public void onClusterMap(ClusterMap clusterMap) {
+            session.getServers().updateClusterMap(clusterMap);
+          }
+
+          @Override
+          public void onEnded(FaroException reason) {
+            removeSession(session);
+            session.close(reason);
+          }
+        };
+    LeasedApplication application =
+        new LeasedApplication(context, coordinators, credential, response.getLease(), owner);
+    session.addUser(new CompletableFuture<>(), application::abandon);
+    return application;
+  }
+
+  private static void checkPartitions(ShuffleHandle handle, ReadRequest request) {
+    if (request.getStreamCount() > 0) {
+      Objects.checkIndex(
+          request.getPartition(request.getStreamCount() - 1), handle.getPartitionCount());
+    }
+  }
+
+  private synchronized void checkOpen() {
+    if (closing) {
+      throw new IllegalStateException("the client is closed");
+    }
+  }
+
+  private Session getSession(ShuffleHandle handle) {
+    return getSession(handle.getKey().applicationId(), handle::decodeCredential);
+  }
+
+  private synchronized Session getSession(long applicationId, Supplier<Credential> credential) {
+    checkOpen();
+    Session session =
+        sessionsByApplicationId.computeIfAbsent(
+            applicationId, key -> new Session(context, credential.get(), this::closeIfIdle));
+    session.recordUse();
+    return session;
+  }
+
+  private synchronized void removeSession(Session session) {
+    sessionsByApplicationId.remove(session.getServers().getApplicationId(), session);
+  }
+
+  private synchronized void closeIfIdle(Session session) {
+    if (session.isIdle()) {
+      removeSession(session);
+      session.close(new FaroException("the session was idle"));
+    }
+  }
 }

@@ -1,0 +1,98 @@
+package io.faro.client;
+
+import io.faro.client.session.ClientContext;
+import io.faro.client.session.ServerTable;
+import io.faro.client.write.Pusher;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.auth.Credential;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One application's connections and queues in a client. It closes when the application ends, or
+ * after it has had no user for a while. Thread-safe.
+ */
+final class Session {
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  private final ClientContext context;
+  private final ServerTable servers;
+  private final Pusher pusher;
+  private final EventLoop.Timer maintenanceTimer;
+  private final Consumer<Session> onIdle;
+  private final Set<Consumer<FaroException>> abortActions = new LinkedHashSet<>();
+  private @Nullable FaroException closeReason;
+  private long lastUseNanos;
+
+  /** Creates a session that calls {@code onIdle} on the loop while it is idle. */
+  Session(ClientContext context, Credential credential, Consumer<Session> onIdle) {
+    this.context = context;
+    this.servers = new ServerTable(context, credential);
+    this.pusher = new Pusher(servers);
+    this.onIdle = onIdle;
+    this.lastUseNanos = context.getNanos();
+    this.maintenanceTimer =
+        context.loop().scheduleRepeating(MAINTENANCE_INTERVAL, this::runMaintenance);
+  }
+
+  ServerTable getServers() {
+    return servers;
+  }
+
+  Pusher getPusher() {
+    return pusher;
+  }
+
+  /** Restarts the idle timeout. */
+  synchronized void recordUse() {
+    lastUseNanos = context.getNanos();
+  }
+
+  /**
+   * Keeps the session open until {@code end}. If it closes first, {@code abort} runs on the loop.
+   */
+  synchronized void addUser(CompletableFuture<?> end, Consumer<FaroException> abort) {
+    FaroException reason = closeReason;
+    if (reason != null) {
+      context.loop().execute(() -> abort.accept(reason));
+      return;
+    }
+    abortActions.add(abort);
+    end.whenComplete((ignored, failure) -> removeUser(abort));
+  }
+
+  synchronized boolean isIdle() {
+    return abortActions.isEmpty() && context.hasElapsed(lastUseNanos, IDLE_TIMEOUT);
+  }
+
+  /** Aborts the users and closes the connections. It must run on the loop. */
+  void close(FaroException reason) {
+    List<Consumer<FaroException>> actions;
+    synchronized (this) {
+      closeReason = reason;
+      actions = List.copyOf(abortActions);
+      abortActions.clear();
+    }
+    maintenanceTimer.cancel();
+    actions.forEach(abort -> abort.accept(reason));
+    servers.close();
+  }
+
+  private synchronized void removeUser(Consumer<FaroException> abort) {
+    abortActions.remove(abort);
+    recordUse();
+  }
+
+  private void runMaintenance() {
+    servers.runMaintenance();
+    if (isIdle()) {
+      onIdle.accept(this);
+    }
+  }
+}

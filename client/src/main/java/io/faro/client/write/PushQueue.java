@@ -1,0 +1,271 @@
+package io.faro.client.write;
+
+import io.faro.client.WaitCause;
+import io.faro.client.session.ClientContext;
+import io.faro.client.session.ClientMetrics;
+import io.faro.client.session.ServerLink;
+import io.faro.client.session.ServerTable;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.CreditRequest;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushResponse;
+import io.faro.transport.proto.PushSlice;
+import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcException;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copies that wait for one server. It batches them across attempts, limits the pushes in
+ * flight, and acquires credits while the server is congested. Confined to the client's loop.
+ */
+final class PushQueue {
+  /**
+   * The bytes in flight are limited to this many full pushes; beyond this count, small ones wait.
+   */
+  private static final int WINDOW_PUSH_COUNT = 4;
+
+  private static final int MAX_SLICES_PER_PUSH = 4096;
+  private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration SYNC_STALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** How long a stall or a congestion signal describes the server. */
+  private static final Duration SIGNAL_LIFETIME = Duration.ofSeconds(2);
+
+  /** Receives the outcome of each copy that leaves the queue, exactly once. */
+  interface Listener {
+    void onAcknowledged(List<Slice.Copy> copies, PushResponse response);
+
+    /** The copy is not stored. {@code failure} is null if it was never sent. */
+    void onFailed(Slice.Copy copy, @Nullable RpcException failure);
+  }
+
+  private final ClientContext context;
+  private final long applicationId;
+  private final ServerLink link;
+  private final Listener listener;
+  private final int maxPushBytes;
+  private final Set<Slice.Copy> queuedCopies = new LinkedHashSet<>();
+
+  /** For each request in flight, the time at which it counts as stalled. */
+  private final LongArrayList stallDeadlines = new LongArrayList();
+
+  private long queuedBytes;
+  private long inFlightBytes;
+  private boolean congested;
+  private boolean creditPending;
+  private boolean drainScheduled;
+  private long congestionNanos;
+  private long stallNanos;
+  private long acknowledgementNanos;
+
+  PushQueue(ServerTable servers, ServerLink link, Listener listener) {
+    this.context = servers.getContext();
+    this.applicationId = servers.getApplicationId();
+    this.link = link;
+    this.listener = listener;
+    this.maxPushBytes = context.settings().maxPushBytes();
+  }
+
+  /** Queues {@code copy}. It is sent in a later task, together with those queued until then. */
+  void add(Slice.Copy copy) {
+    queuedCopies.add(copy);
+    queuedBytes += copy.slice.byteCount;
+    scheduleDrain();
+  }
+
+  void remove(Slice.Copy copy) {
+    if (queuedCopies.remove(copy)) {
+      queuedBytes -= copy.slice.byteCount;
+    }
+  }
+
+  long getAcknowledgementNanos() {
+    return acknowledgementNanos;
+  }
+
+  /** Returns whether a push or credit request has recently taken unusually long. */
+  boolean isStalled() {
+    long nowNanos = context.getNanos();
+    for (int index = 0; index < stallDeadlines.size(); index++) {
+      if (nowNanos >= stallDeadlines.getLong(index)) {
+        stallNanos = nowNanos;
+      }
+    }
+    return nowNanos - stallNanos < SIGNAL_LIFETIME.toNanos();
+  }
+
+  /** Returns whether nothing suggests that the server would delay more pushes. */
+  boolean hasHeadroom() {
+    return !creditPending && context.hasElapsed(congestionNanos, SIGNAL_LIFETIME) && !isStalled();
+  }
+
+  void scheduleDrain() {
+    if (!drainScheduled && !queuedCopies.isEmpty()) {
+      drainScheduled = true;
+      context.loop().execute(this::drain);
+    }
+  }
+
+  private void drain() {
+    drainScheduled = false;
+    RpcConnection connection = link.getConnection();
+    if (connection == null || !link.isWritable()) {
+      takeQueuedCopies().forEach(copy -> listener.onFailed(copy, null));
+      return;
+    }
+    while (!queuedCopies.isEmpty() && !creditPending && isWindowOpen()) {
+      if (congested) {
+        requestCredit(connection);
+      } else {
+        sendPush(connection, maxPushBytes, 0);
+      }
+    }
+  }
+
+  private boolean isWindowOpen() {
+    return inFlightBytes < (long) WINDOW_PUSH_COUNT * maxPushBytes
+        && (stallDeadlines.size() < WINDOW_PUSH_COUNT || queuedBytes >= maxPushBytes / 2);
+  }
+
+  private void requestCredit(RpcConnection connection) {
+    int byteCount = (int) Math.min(queuedBytes, maxPushBytes);
+    long stallDeadline = startRequest(STALL_TIMEOUT);
+    creditPending = true;
+    link.call(
+        Methods.ACQUIRE_CREDIT,
+        CreditRequest.newBuilder().setApplicationId(applicationId).setByteCount(byteCount).build(),
+        credit -> {
+          creditPending = false;
+          finishRequest(stallDeadline);
+          if (credit.getCreditId() != 0
+              && !queuedCopies.isEmpty()
+              && link.isWritable()
+              && link.getConnection() == connection) {
+            sendPush(connection, byteCount, credit.getCreditId());
+          }
+        },
+        failure -> {
+          creditPending = false;
+          finishRequest(stallDeadline);
+          onRequestFailed(connection, takeQueuedCopies(), failure);
+        });
+  }
+
+  private void sendPush(RpcConnection connection, int maxBytes, long creditId) {
+    List<Slice.Copy> batch = takeBatch(maxBytes);
+    boolean sync = batch.get(0).sync;
+    PushRequest.Builder request =
+        PushRequest.newBuilder()
+            .setApplicationId(applicationId)
+            .setSync(sync)
+            .setCreditId(creditId);
+    ByteBuf[] parts = new ByteBuf[batch.size()];
+    long nowNanos = context.getNanos();
+    for (int index = 0; index < parts.length; index++) {
+      Slice.Copy copy = batch.get(index);
+      copy.connection = connection;
+      copy.sendNanos = nowNanos;
+      if (creditId != 0 && copy.slice.waitCause == WaitCause.PUSH) {
+        copy.slice.waitCause = WaitCause.FLOW_CONTROL;
+      }
+      request.addSlices(
+          PushSlice.newBuilder().setPlacement(copy.placement).setByteCount(copy.slice.byteCount));
+      parts[index] = copy.slice.blocks.retainedDuplicate();
+    }
+    ByteBuf payload = Unpooled.wrappedBuffer(parts);
+    int byteCount = payload.readableBytes();
+    long stallDeadline = startRequest(sync ? SYNC_STALL_TIMEOUT : STALL_TIMEOUT);
+    inFlightBytes += byteCount;
+    context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
+    link.call(
+        Methods.PUSH,
+        request.build(),
+        payload,
+        ServerLink::discardPayload,
+        response -> {
+          inFlightBytes -= byteCount;
+          acknowledgementNanos = context.getNanos();
+          link.recordAcceptedPush();
+          setCongested(response.getCongested());
+          finishRequest(stallDeadline);
+          listener.onAcknowledged(batch, response);
+        },
+        failure -> {
+          inFlightBytes -= byteCount;
+          finishRequest(stallDeadline);
+          if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
+            setCongested(true);
+            batch.forEach(this::requeue);
+          } else {
+            onRequestFailed(connection, batch, failure);
+          }
+        });
+  }
+
+  /** Removes the first copy, and those after it that fit and need the same acknowledgement. */
+  private List<Slice.Copy> takeBatch(int maxBytes) {
+    List<Slice.Copy> batch = new ArrayList<>();
+    long byteCount = 0;
+    for (Slice.Copy copy : queuedCopies) {
+      byteCount += copy.slice.byteCount;
+      if (!batch.isEmpty()
+          && (byteCount > maxBytes
+              || copy.sync != batch.get(0).sync
+              || batch.size() == MAX_SLICES_PER_PUSH)) {
+        break;
+      }
+      batch.add(copy);
+    }
+    batch.forEach(this::remove);
+    return batch;
+  }
+
+  private List<Slice.Copy> takeQueuedCopies() {
+    List<Slice.Copy> copies = List.copyOf(queuedCopies);
+    queuedCopies.clear();
+    queuedBytes = 0;
+    return copies;
+  }
+
+  private void requeue(Slice.Copy copy) {
+    if (!copy.slice.done) {
+      copy.connection = null;
+      add(copy);
+    }
+  }
+
+  private void onRequestFailed(
+      RpcConnection connection, List<Slice.Copy> copies, RpcException failure) {
+    if (!ServerLink.isPermanent(failure)) {
+      link.rejectPushes(connection, failure);
+    }
+    copies.forEach(copy -> listener.onFailed(copy, failure));
+  }
+
+  private void setCongested(boolean isCongested) {
+    congested = isCongested;
+    if (isCongested) {
+      congestionNanos = context.getNanos();
+    }
+  }
+
+  private long startRequest(Duration stallTimeout) {
+    long stallDeadline = context.getNanos() + stallTimeout.toNanos();
+    stallDeadlines.add(stallDeadline);
+    return stallDeadline;
+  }
+
+  private void finishRequest(long stallDeadline) {
+    stallDeadlines.rem(stallDeadline);
+    scheduleDrain();
+  }
+}

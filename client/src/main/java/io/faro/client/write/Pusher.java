@@ -1,0 +1,366 @@
+package io.faro.client.write;
+
+import io.faro.client.WaitCause;
+import io.faro.client.session.CandidateList;
+import io.faro.client.session.ClientContext;
+import io.faro.client.session.ClientMetrics;
+import io.faro.client.session.ServerLink;
+import io.faro.client.session.ServerTable;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HotGroup;
+import io.faro.transport.proto.PushResponse;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves the slices of all attempts of one application. A slice is saved when one server has
+ * acknowledged it from disk, or servers of two domains from memory while both connections are open.
+ * Confined to the client's loop, except {@link #submit} and {@link #dropSlicesOf}.
+ */
+public final class Pusher implements PushQueue.Listener {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
+
+  /**
+   * An idle connection outlives a server that lost power. So an acknowledgement counts only if its
+   * server has answered at most this long before the second one, which is shorter than any restart
+   * and repair.
+   */
+  private static final Duration MAX_ACKNOWLEDGEMENT_SILENCE = Duration.ofMillis(250);
+
+  private static final int MAX_CORRUPT_PUSHES = 5;
+
+  private final ClientContext context;
+  private final ServerTable servers;
+  private final Map<Integer, PushQueue> queuesByServerId = new HashMap<>();
+  private final Set<Slice> unsavedSlices = new LinkedHashSet<>();
+
+  /** The slices that wait for a probe or for a server's return. */
+  private final Set<Slice> blockedSlices = new LinkedHashSet<>();
+
+  private final Runnable serverObserver = this::onServersChanged;
+  private EventLoop.@Nullable Timer tickTimer;
+  private long lastTimeoutCheckNanos;
+
+  public Pusher(ServerTable servers) {
+    this.context = servers.getContext();
+    this.servers = servers;
+  }
+
+  void submit(List<Slice> slices) {
+    context.loop().execute(() -> slices.forEach(this::start));
+  }
+
+  /** Stops pushing the slices of a failed attempt. */
+  void dropSlicesOf(AttemptProgress attempt) {
+    if (attempt.getUnsavedBytes() > 0) {
+      context
+          .loop()
+          .execute(
+              () ->
+                  unsavedSlices.stream()
+                      .filter(slice -> slice.attempt == attempt)
+                      .toList()
+                      .forEach(this::finish));
+    }
+  }
+
+  @Override
+  public void onAcknowledged(List<Slice.Copy> copies, PushResponse response) {
+    for (int index : response.getDeletedSliceIndexesList()) {
+      failAttempt(copies.get(index).slice, "the shuffle was deleted");
+    }
+    for (Slice.Copy copy : copies) {
+      Slice slice = copy.slice;
+      copy.acknowledged = true;
+      slice.acknowledgementNanos = copy.link.getLastResponseNanos();
+      context
+          .listener()
+          .onBlocksAcknowledged(
+              servers.getApplicationId(),
+              slice.placement,
+              copy.link.getServerId(),
+              slice.byteCount);
+      advance(slice);
+    }
+    for (HotGroup hotGroup : response.getHotGroupsList()) {
+      raiseSplitLevel(copies.get(hotGroup.getSliceIndex()).slice.group, hotGroup.getSplitLevel());
+    }
+  }
+
+  @Override
+  public void onFailed(Slice.Copy copy, @Nullable RpcException failure) {
+    Slice slice = copy.slice;
+    slice.copies.remove(copy);
+    if (failure != null
+        && (ServerLink.isPermanent(failure)
+            || (failure.getCode() == ErrorCode.ERROR_CODE_CORRUPT_BLOCK
+                && ++slice.corruptPushCount >= MAX_CORRUPT_PUSHES))) {
+      failAttempt(slice, copy.link + ": " + failure.getMessage());
+      return;
+    }
+    slice.markRedirected(copy.isQueued() ? context.getNanos() : copy.sendNanos);
+    advance(slice);
+  }
+
+  private void start(Slice slice) {
+    unsavedSlices.add(slice);
+    if (tickTimer == null) {
+      tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::onTick);
+      servers.addObserver(serverObserver);
+    }
+    servers.updateClusterMap(slice.attempt.getHandle());
+    slice.progressNanos = context.getNanos();
+    advance(slice);
+  }
+
+  /** Finishes {@code slice} if it is saved, and otherwise queues the copies that it lacks. */
+  private void advance(Slice slice) {
+    if (slice.done) {
+      return;
+    }
+    if (slice.attempt.hasFailed()) {
+      finish(slice);
+      return;
+    }
+    blockedSlices.remove(slice);
+    if (slice.copies.removeIf(Slice.Copy::isStale)) {
+      slice.markRedirected(context.getNanos());
+    }
+    int memoryCopyCount = 0;
+    boolean hasSyncCopy = false;
+    for (Slice.Copy copy : slice.copies) {
+      if (copy.acknowledged && copy.sync) {
+        context
+            .metrics()
+            .add(ClientMetrics.Counter.SINGLE_COPY_SLICES, slice.getRequiredCopyCount() - 1L);
+        finishSaved(slice);
+        return;
+      }
+      memoryCopyCount += copy.acknowledged ? 1 : 0;
+      hasSyncCopy |= copy.sync;
+    }
+    if (memoryCopyCount >= 2) {
+      confirmMemoryCopies(slice);
+    } else if (!hasSyncCopy && slice.copies.size() < slice.getRequiredCopyCount()) {
+      addMissingCopies(slice);
+    }
+  }
+
+  private void confirmMemoryCopies(Slice slice) {
+    int confirmedCount = 0;
+    for (Slice.Copy copy : slice.copies) {
+      if (copy.acknowledged) {
+        if (slice.acknowledgementNanos - copy.link.getLastResponseNanos()
+            > MAX_ACKNOWLEDGEMENT_SILENCE.toNanos()) {
+          copy.link.probe();
+        } else {
+          confirmedCount++;
+        }
+      }
+    }
+    if (confirmedCount >= 2) {
+      finishSaved(slice);
+    } else {
+      blockedSlices.add(slice);
+    }
+  }
+
+  private void addMissingCopies(Slice slice) {
+    if (slice.copies.isEmpty()) {
+      int splitLevel = servers.getCandidates(slice.group).getSplitLevel();
+      slice.placement = slice.group.forAttempt(splitLevel, slice.attempt.getAttemptId());
+    }
+    CopySelector.Selection selection =
+        CopySelector.selectCopies(
+            slice, servers.getCandidates(slice.placement), context.getNanos());
+    selection.newCopies().forEach(this::enqueue);
+    if (selection.degraded()) {
+      slice.markRedirected(context.getNanos());
+    }
+    if (selection.complete()) {
+      bypassStalledServer(slice);
+    } else {
+      blockedSlices.add(slice);
+    }
+  }
+
+  /**
+   * Sends one more copy to the spare primary candidate, if a server of the slice is stalled and the
+   * spare is not. When the whole fleet is slow, no spare has headroom and nothing moves.
+   */
+  private void bypassStalledServer(Slice slice) {
+    if (slice.hedged) {
+      return;
+    }
+    for (Slice.Copy copy : slice.copies) {
+      if (!copy.acknowledged && getQueue(copy.link).isStalled()) {
+        CandidateList candidates = servers.getCandidates(slice.placement);
+        int spareIndex = findSpare(slice, candidates);
+        if (spareIndex >= 0) {
+          slice.hedged = true;
+          if (copy.isQueued()) {
+            cancel(copy);
+          } else {
+            slice.markRedirected(copy.sendNanos);
+          }
+          enqueue(new Slice.Copy(slice, candidates, spareIndex, copy.sync));
+        }
+        return;
+      }
+    }
+  }
+
+  private int findSpare(Slice slice, CandidateList candidates) {
+    for (int index = 0; index < candidates.getPrimaryCount(); index++) {
+      ServerLink link = candidates.getLink(index);
+      if (!slice.hasCopyInDomain(link.getDomain())) {
+        link.probeIfDue();
+        if (link.isWritable() && getQueue(link).hasHeadroom()) {
+          return index;
+        }
+      }
+    }
+    return -1;
+  }
+
+  /** Moves the group's later slices, and those that are still queued, to {@code splitLevel}. */
+  private void raiseSplitLevel(GroupPlacement group, int splitLevel) {
+    if (!servers.getCandidates(group).raiseSplitLevel(splitLevel)) {
+      return;
+    }
+    for (Slice slice : List.copyOf(unsavedSlices)) {
+      if (slice.group.equals(group) && slice.copies.stream().allMatch(Slice.Copy::isQueued)) {
+        List.copyOf(slice.copies).forEach(this::cancel);
+        advance(slice);
+      }
+    }
+  }
+
+  private void onServersChanged() {
+    queuesByServerId.values().forEach(PushQueue::scheduleDrain);
+    retryBlockedSlices();
+  }
+
+  private void retryBlockedSlices() {
+    // If one slice of a group finds no server, so would the others.
+    Set<GroupPlacement> blockedGroups = new HashSet<>();
+    for (Slice slice : List.copyOf(blockedSlices)) {
+      if (!slice.copies.isEmpty() || !blockedGroups.contains(slice.placement)) {
+        advance(slice);
+        if (!slice.done && slice.copies.isEmpty()) {
+          blockedGroups.add(slice.placement);
+        }
+      }
+    }
+  }
+
+  private void onTick() {
+    if (unsavedSlices.isEmpty() && tickTimer != null) {
+      tickTimer.cancel();
+      tickTimer = null;
+      servers.removeObserver(serverObserver);
+      return;
+    }
+    retryBlockedSlices();
+    if (queuesByServerId.values().stream().anyMatch(PushQueue::isStalled)) {
+      unsavedSlices.forEach(this::bypassStalledServer);
+    }
+    if (context.hasElapsed(
+        lastTimeoutCheckNanos, context.settings().writeTimeout().dividedBy(100))) {
+      lastTimeoutCheckNanos = context.getNanos();
+      List.copyOf(unsavedSlices).forEach(this::checkTimeout);
+    }
+  }
+
+  /** A slice makes progress while the servers that it waits for acknowledge other slices. */
+  private void checkTimeout(Slice slice) {
+    slice.copies.stream()
+        .filter(copy -> !copy.acknowledged)
+        .mapToLong(copy -> getQueue(copy.link).getAcknowledgementNanos())
+        .min()
+        .ifPresent(nanos -> slice.progressNanos = Math.max(slice.progressNanos, nanos));
+    Duration timeout = context.settings().writeTimeout();
+    if (context.hasElapsed(slice.progressNanos, timeout)) {
+      CandidateList candidates = servers.getCandidates(slice.placement);
+      String problems =
+          IntStream.range(0, candidates.getPrimaryCount())
+              .mapToObj(candidates::getLink)
+              .map(link -> link.isWritable() ? link + ": connected" : link.describeProblem())
+              .collect(Collectors.joining("; "));
+      failAttempt(
+          slice,
+          "blocks of partitions %d to %d were not saved within %d ms (%s)"
+              .formatted(
+                  slice.group.startPartition(),
+                  slice.group.endPartition() - 1,
+                  timeout.toMillis(),
+                  problems));
+    }
+  }
+
+  private void enqueue(Slice.Copy copy) {
+    copy.slice.copies.add(copy);
+    getQueue(copy.link).add(copy);
+  }
+
+  private void cancel(Slice.Copy copy) {
+    copy.slice.copies.remove(copy);
+    getQueue(copy.link).remove(copy);
+  }
+
+  private void failAttempt(Slice slice, String problem) {
+    if (!slice.done) {
+      slice.attempt.fail(problem);
+      finish(slice);
+      dropSlicesOf(slice.attempt);
+    }
+  }
+
+  private void finishSaved(Slice slice) {
+    for (Slice.Copy copy : slice.copies) {
+      if (copy.acknowledged) {
+        slice.attempt.addLocation(slice.placement.splitLevel(), copy.candidateIndex);
+      }
+    }
+    if (slice.waitCause == WaitCause.WRITE_REDIRECT) {
+      long redirectNanos = context.getNanos() - slice.redirectStartNanos;
+      context.metrics().recordWriteRedirect(redirectNanos);
+      context.listener().onWriteRedirected(Duration.ofNanos(redirectNanos));
+    }
+    finish(slice);
+  }
+
+  /** Ends a slice exactly once. Unless it is saved, its attempt has already failed. */
+  private void finish(Slice slice) {
+    if (slice.done) {
+      return;
+    }
+    slice.done = true;
+    unsavedSlices.remove(slice);
+    blockedSlices.remove(slice);
+    for (Slice.Copy copy : slice.copies) {
+      if (copy.isQueued()) {
+        getQueue(copy.link).remove(copy);
+      }
+    }
+    int capacity = slice.blocks.capacity();
+    slice.blocks.release();
+    slice.attempt.removeUnsaved(capacity, slice.waitCause);
+  }
+
+  private PushQueue getQueue(ServerLink link) {
+    return queuesByServerId.computeIfAbsent(
+        link.getServerId(), serverId -> new PushQueue(servers, link, this));
+  }
+}

@@ -1,0 +1,102 @@
+package io.faro.client.write;
+
+import io.faro.client.WaitCause;
+import io.faro.client.session.CandidateList;
+import io.faro.client.session.ServerLink;
+import io.faro.core.Durability;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.transport.proto.Placement;
+import io.faro.transport.rpc.RpcConnection;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sealed blocks of one attempt and one group, which are routed and saved as a unit. Confined to the
+ * client's loop once submitted.
+ */
+final class Slice {
+  final AttemptProgress attempt;
+
+  /** The group's placement at split level 0. */
+  final GroupPlacement group;
+
+  final ByteBuf blocks;
+  final int byteCount;
+
+  /** The copies that are queued, sent or acknowledged. */
+  final List<Copy> copies = new ArrayList<>(2);
+
+  GroupPlacement placement;
+  WaitCause waitCause = WaitCause.PUSH;
+  long progressNanos;
+  long acknowledgementNanos;
+  long redirectStartNanos;
+  int corruptPushCount;
+  boolean hedged;
+  boolean done;
+
+  Slice(AttemptProgress attempt, GroupPlacement group, ByteBuf blocks) {
+    this.attempt = attempt;
+    this.group = group;
+    this.placement = group;
+    this.blocks = blocks;
+    this.byteCount = blocks.readableBytes();
+  }
+
+  int getRequiredCopyCount() {
+    return group.durability() == Durability.DISK ? 1 : 2;
+  }
+
+  boolean hasCopyInDomain(int domain) {
+    for (Copy copy : copies) {
+      if (copy.link.getDomain() == domain) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Records that the slice has been without one of its servers since {@code nanos}. */
+  void markRedirected(long nanos) {
+    if (waitCause != WaitCause.WRITE_REDIRECT) {
+      waitCause = WaitCause.WRITE_REDIRECT;
+      redirectStartNanos = nanos;
+    }
+  }
+
+  /** The slice on its way to one server, or acknowledged by it. */
+  static final class Copy {
+    final Slice slice;
+    final ServerLink link;
+    final Placement placement;
+    final int candidateIndex;
+    final boolean sync;
+
+    /** The connection that carried the push; null while the copy is queued. */
+    @Nullable RpcConnection connection;
+
+    long sendNanos;
+    boolean acknowledged;
+
+    Copy(Slice slice, CandidateList candidates, int candidateIndex, boolean sync) {
+      this.slice = slice;
+      this.link = candidates.getLink(candidateIndex);
+      this.placement = candidates.getMessage();
+      this.candidateIndex = candidateIndex;
+      this.sync = sync;
+    }
+
+    boolean isQueued() {
+      return connection == null;
+    }
+
+    /**
+     * Returns whether the copy was acknowledged from the memory of a server that may have crashed.
+     */
+    boolean isStale() {
+      return acknowledged && !sync && (connection == null || !connection.isOpen());
+    }
+  }
+}
