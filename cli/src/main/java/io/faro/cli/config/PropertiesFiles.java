@@ -54,6 +54,12 @@ public final class PropertiesFiles {
     SecretFiles.write(file, text.toString());
   }
 
+  /** Sets {@code key} in {@code entries}, replacing an entry whose key differs only in case. */
+  public static void override(Map<String, String> entries, String key, String value) {
+    entries.keySet().removeIf(existing -> !existing.equals(key) && existing.equalsIgnoreCase(key));
+    entries.put(key, value);
+  }
+
   private static Map<String, String> parse(String text) throws IOException {
     Map<String, String> entries = new LinkedHashMap<>();
     new Properties() {

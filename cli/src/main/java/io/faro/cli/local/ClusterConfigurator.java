@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.faro.cli.config.PropertiesFiles;
-import io.faro.cli.node.NodeKind;
+import io.faro.cli.supervisor.NodeKind;
+import io.faro.coordinator.CoordinatorOptions;
+import io.faro.coordinator.CoordinatorProcess;
 import io.faro.core.Address;
+import io.faro.core.config.Configuration;
+import io.faro.server.ServerOptions;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
@@ -49,7 +53,12 @@ final class ClusterConfigurator {
   /** Writes every file except those of the servers, and returns the coordinators' directories. */
   List<NodeDirectory> configureCoordinators() throws IOException {
     int existingCount = directory.countNodes(NodeKind.COORDINATOR);
-    int count = existingCount > 0 ? existingCount : spec.coordinators().count();
+    int count = Math.max(existingCount, spec.coordinators().count());
+    if (existingCount > 0 && count > existingCount) {
+      throw new IllegalArgumentException(
+          "the cluster in %s was created with %d coordinators, not %d"
+              .formatted(directory.path(), existingCount, count));
+    }
     writeSecrets();
     List<Map<String, String>> optionsByIndex = new ArrayList<>();
     for (int index = 0; index < count; index++) {
@@ -69,6 +78,9 @@ final class ClusterConfigurator {
     List<NodeDirectory> nodes = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       nodes.add(writeNode(NodeKind.COORDINATOR, index, optionsByIndex.get(index)));
+    }
+    if (existingCount == 0) {
+      CoordinatorProcess.init(Configuration.parse(optionsByIndex.get(0), CoordinatorOptions.ALL));
     }
     writeClientFiles();
     return nodes;
@@ -118,6 +130,9 @@ final class ClusterConfigurator {
       }
     }
     options.putAll(spec.getNodes(kind).getOptions(index));
+    // An invalid option must not be written, because later starts keep it.
+    Configuration.parse(
+        options, kind == NodeKind.SERVER ? ServerOptions.ALL : CoordinatorOptions.ALL);
     return options;
   }
 

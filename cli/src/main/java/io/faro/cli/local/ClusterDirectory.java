@@ -1,14 +1,25 @@
 package io.faro.cli.local;
 
-import io.faro.cli.node.NodeKind;
+import io.faro.cli.supervisor.NodeKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The layout of a local cluster's directory. */
 public record ClusterDirectory(Path path) {
   public ClusterDirectory {
     path = path.toAbsolutePath().normalize();
+  }
+
+  /** Returns this directory, or fails if no cluster was ever started in it. */
+  public ClusterDirectory requireCluster() {
+    if (!Files.exists(getAdminPropertiesFile())) {
+      throw new IllegalArgumentException(
+          path + " holds no local cluster; create one with 'faro local start --dir DIR'");
+    }
+    return this;
   }
 
   public Path getClusterKeyFile() {
@@ -48,6 +59,16 @@ public record ClusterDirectory(Path path) {
 
   public Path getLauncherPidFile() {
     return path.resolve("launcher.pid");
+  }
+
+  /** Returns the pid files of the launcher and of every node. */
+  List<Path> getPidFiles() {
+    List<Path> files = new ArrayList<>(List.of(getLauncherPidFile()));
+    for (NodeKind kind : NodeKind.values()) {
+      IntStream.range(0, countNodes(kind))
+          .forEach(index -> files.add(getNode(kind, index).getStateDirectory().getNodePidFile()));
+    }
+    return files;
   }
 
   public Path getLauncherLogFile() {

@@ -1,13 +1,18 @@
 package io.faro.cli.local;
 
+import static io.faro.transport.proto.CoordinatorState.COORDINATOR_STATE_FOLLOWER;
+import static io.faro.transport.proto.CoordinatorState.COORDINATOR_STATE_LEADER;
+
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.admin.AdminOptions;
 import io.faro.cli.config.PropertiesFiles;
-import io.faro.cli.node.NodeKind;
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.cli.supervisor.NodeLauncher;
 import io.faro.cli.supervisor.PidFile;
 import io.faro.cli.supervisor.Supervisor;
 import io.faro.core.Address;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.RpcException;
@@ -87,13 +92,14 @@ public final class LocalCluster implements AutoCloseable {
         nodes,
         () ->
             nodes.stream().allMatch(node -> node.isReady() || node.getSupervisor().isStopping())
-                && areServing(servers.stream().filter(LocalNode::isReady).toList()));
+                && areServing(servers.stream().filter(LocalNode::isReady).toList(), true));
   }
 
   /** Starts one more server, and returns it when it serves. */
   public LocalNode addServer() throws IOException, InterruptedException {
     LocalNode server = addNode(NodeKind.SERVER, servers);
-    StartupWait.awaitNodes(List.of(server), () -> server.isReady() && areServing(List.of(server)));
+    StartupWait.awaitNodes(
+        List.of(server), () -> server.isReady() && areServing(List.of(server), false));
     return server;
   }
 
@@ -193,6 +199,7 @@ public final class LocalCluster implements AutoCloseable {
     LocalClusterSpec.Nodes nodes = spec.getNodes(directory.kind());
     NodeLauncher launcher =
         new NodeLauncher(
+            directory.kind(),
             spec.versionsDirectory(),
             nodes.classPath(),
             nodes.mainClass(),
@@ -212,14 +219,24 @@ public final class LocalCluster implements AutoCloseable {
     return Stream.concat(coordinators.stream(), servers.stream()).toList();
   }
 
-  private boolean areServing(List<LocalNode> expectedServers) {
+  /** Returns whether the servers are live and, if {@code requireGroup}, all coordinators vote. */
+  private boolean areServing(List<LocalNode> expectedServers, boolean requireGroup) {
     try {
-      return getAdminClient().getStatus().getServersList().stream()
-          .filter(
-              status -> status.getLive() && status.getPhase() == ServerPhase.SERVER_PHASE_SERVING)
-          .map(ServerStatus::getName)
-          .toList()
-          .containsAll(expectedServers.stream().map(LocalNode::getName).toList());
+      ClusterStatus status = getAdminClient().getStatus();
+      return status.getCoordinatorsList().stream()
+              .map(CoordinatorStatus::getState)
+              .allMatch(
+                  state ->
+                      state == COORDINATOR_STATE_LEADER
+                          || state == COORDINATOR_STATE_FOLLOWER
+                          || !requireGroup)
+          && status.getServersList().stream()
+              .filter(
+                  server ->
+                      server.getLive() && server.getPhase() != ServerPhase.SERVER_PHASE_RECOVERING)
+              .map(ServerStatus::getName)
+              .toList()
+              .containsAll(expectedServers.stream().map(LocalNode::getName).toList());
     } catch (RpcException e) {
       return false;
     }

@@ -1,6 +1,7 @@
 package io.faro.cli.local;
 
-import io.faro.cli.node.NodeKind;
+import io.faro.cli.supervisor.JavaCommand;
+import io.faro.cli.supervisor.NodeKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ public record LocalClusterSpec(
     }
   }
 
-  /** Starts from 6 servers with one data directory each, 1 coordinator and no restart delay. */
+  /** Starts from the nodes that {@code directory} holds, or from 6 servers and 1 coordinator. */
   public static Builder builder(Path directory) {
     return new Builder(new ClusterDirectory(directory));
   }
@@ -48,8 +49,8 @@ public record LocalClusterSpec(
   /** Builds a {@link LocalClusterSpec}. */
   public static final class Builder {
     private final ClusterDirectory directory;
-    private final NodesBuilder servers = new NodesBuilder(NodeKind.SERVER, DEFAULT_SERVER_COUNT);
-    private final NodesBuilder coordinators = new NodesBuilder(NodeKind.COORDINATOR, 1);
+    private final NodesBuilder servers = new NodesBuilder(NodeKind.SERVER);
+    private final NodesBuilder coordinators = new NodesBuilder(NodeKind.COORDINATOR);
     private int dataDirectoryCount = 1;
     private Duration restartDelay = Duration.ZERO;
     private Path versionsDirectory;
@@ -57,6 +58,9 @@ public record LocalClusterSpec(
     private Builder(ClusterDirectory directory) {
       this.directory = directory;
       this.versionsDirectory = directory.getVersionsDirectory();
+      int existingServerCount = directory.countNodes(NodeKind.SERVER);
+      servers.count = existingServerCount > 0 ? existingServerCount : DEFAULT_SERVER_COUNT;
+      coordinators.count = Math.max(1, directory.countNodes(NodeKind.COORDINATOR));
     }
 
     public Builder serverCount(int count) {
@@ -167,13 +171,12 @@ public record LocalClusterSpec(
     final Map<String, String> options = new LinkedHashMap<>();
     final Map<Integer, Map<String, String>> optionsByIndex = new HashMap<>();
     final List<String> jvmOptions = new ArrayList<>();
-    String classPath = System.getProperty("java.class.path");
+    String classPath = JavaCommand.getClassPath();
     String mainClass;
     int count;
 
-    NodesBuilder(NodeKind kind, int count) {
+    NodesBuilder(NodeKind kind) {
       this.mainClass = kind.getMainClass();
-      this.count = count;
     }
 
     void putOption(int index, String key, String value) {

@@ -1,6 +1,6 @@
 package io.faro.cli.local;
 
-import io.faro.cli.node.NodeKind;
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.cli.supervisor.StateDirectory;
 import java.nio.file.Path;
 import java.util.Arrays;

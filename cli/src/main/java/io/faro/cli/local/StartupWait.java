@@ -40,7 +40,7 @@ final class StartupWait {
     }
   }
 
-  private static String readTail(Path file) throws IOException {
+  static String readTail(Path file) throws IOException {
     try (InputStream stream = Files.newInputStream(file)) {
       stream.skipNBytes(Math.max(0, Files.size(file) - LOG_TAIL_BYTES));
       return new String(stream.readAllBytes(), UTF_8);

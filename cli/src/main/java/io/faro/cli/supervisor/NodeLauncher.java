@@ -1,12 +1,8 @@
 package io.faro.cli.supervisor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import io.faro.core.Version;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,31 +12,27 @@ import java.util.regex.Pattern;
 /**
  * Builds the command line that runs a node in a given version. This process's version runs from
  * {@code classPath}. Any other version V is an unpacked distribution {@code faro-V} in {@code
- * versionsDirectory}, whose jars precede {@code classPath}.
+ * versionsDirectory}, whose jars are followed by {@code classPath} only for a custom {@code
+ * mainClass}.
  *
  * @param mainClass takes {@code configurationFile} as its only argument
  * @param jvmOptions follow, and so override, the version's default options
  */
 public record NodeLauncher(
+    NodeKind kind,
     Path versionsDirectory,
     String classPath,
     String mainClass,
     List<String> jvmOptions,
     Path configurationFile) {
-  private static final String JVM_OPTIONS_FILE = "node.jvm-options";
-
   /** Excludes path separators, because a version arrives over the network. */
   private static final Pattern VERSION_FORMAT = Pattern.compile("\\w[\\w.+-]{0,99}");
-
-  /** Returns the path of this JVM's launcher. */
-  public static String getJavaExecutable() {
-    return Path.of(System.getProperty("java.home"), "bin", "java").toString();
-  }
 
   public boolean isInstalled(String version) {
     return version.equals(Version.CURRENT)
         || (VERSION_FORMAT.matcher(version).matches()
-            && Files.isRegularFile(getLibraryDirectory(version).resolve(JVM_OPTIONS_FILE)));
+            && Files.isRegularFile(
+                getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE)));
   }
 
   List<String> buildCommand(String version) throws IOException {
@@ -48,34 +40,26 @@ public record NodeLauncher(
       throw new IOException("version " + version + " is not installed in " + versionsDirectory);
     }
     boolean isOwnVersion = version.equals(Version.CURRENT);
-    List<String> command = new ArrayList<>(List.of(getJavaExecutable()));
+    List<String> command = new ArrayList<>(List.of(JavaCommand.getExecutable()));
     if (isOwnVersion) {
-      command.addAll(readOwnJvmOptions());
+      command.addAll(JavaCommand.readOptions(JavaCommand.NODE_OPTIONS_FILE));
     } else {
-      command.add("@" + getLibraryDirectory(version).resolve(JVM_OPTIONS_FILE));
+      command.add("@" + getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE));
     }
     command.addAll(jvmOptions);
     command.add("-cp");
-    command.add(
-        isOwnVersion
-            ? classPath
-            : getLibraryDirectory(version).resolve("*") + File.pathSeparator + classPath);
+    command.add(isOwnVersion ? classPath : getInstalledClassPath(version));
     command.add(mainClass);
     command.add(configurationFile.toString());
     return command;
   }
 
-  private Path getLibraryDirectory(String version) {
-    return versionsDirectory.resolve("faro-" + version).resolve("lib");
+  private String getInstalledClassPath(String version) {
+    String jars = getLibraryDirectory(version).resolve("*").toString();
+    return mainClass.equals(kind.getMainClass()) ? jars : jars + File.pathSeparator + classPath;
   }
 
-  private static List<String> readOwnJvmOptions() throws IOException {
-    try (InputStream stream =
-        requireNonNull(NodeLauncher.class.getResourceAsStream(JVM_OPTIONS_FILE))) {
-      return new String(stream.readAllBytes(), UTF_8)
-          .lines()
-          .filter(line -> line.startsWith("-"))
-          .toList();
-    }
+  private Path getLibraryDirectory(String version) {
+    return versionsDirectory.resolve("faro-" + version).resolve("lib");
   }
 }

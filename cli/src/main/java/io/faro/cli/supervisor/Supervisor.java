@@ -1,6 +1,7 @@
 package io.faro.cli.supervisor;
 
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.faro.core.NodeLifecycle;
@@ -172,7 +173,8 @@ public final class Supervisor {
 
   private void awaitExit(Process running) throws IOException, InterruptedException {
     long trialNanos = timing.trialPeriod().toNanos();
-    if (versionSelector.isOnTrial() && !running.waitFor(trialNanos, NANOSECONDS)) {
+    boolean startedOnTrial = versionSelector.isOnTrial();
+    if (startedOnTrial && !running.waitFor(trialNanos, NANOSECONDS)) {
       if (state.exists(READY_VERSION)) {
         versionSelector.confirmTrial();
       } else {
@@ -185,12 +187,24 @@ public final class Supervisor {
     }
     int exitCode = running.waitFor();
     LOG.info("{}: process {} exited with code {}", state.path(), running.pid(), exitCode);
-    if (exitCode == NodeLifecycle.EXIT_REMOVED && !versionSelector.isOnTrial()) {
+    boolean failed = exitCode != NodeLifecycle.EXIT_STOPPED;
+    boolean startFailed = failed && !state.exists(READY_VERSION);
+    if (failed && versionSelector.isOnTrial()) {
+      versionSelector.recordTrialFailure();
+    } else if (exitCode == NodeLifecycle.EXIT_REMOVED) {
       requestStop(false);
-    } else if (exitCode != NodeLifecycle.EXIT_STOPPED) {
-      versionSelector.recordFailure();
+    } else if (startFailed && !startedOnTrial && launcher.kind() == NodeKind.SERVER) {
+      adoptTargetVersion();
     }
-    scheduleStart(exitCode != NodeLifecycle.EXIT_STOPPED && !state.exists(READY_VERSION));
+    scheduleStart(startFailed);
+  }
+
+  /** Lets a rollback reach a server whose version passed its trial, and later failed to start. */
+  private void adoptTargetVersion() throws IOException {
+    Optional<String> version = TargetVersionLookup.findTargetVersion(launcher.configurationFile());
+    if (version.isPresent()) {
+      state.write(TARGET_VERSION, version.get());
+    }
   }
 
   private synchronized void scheduleStart(boolean startFailed) {

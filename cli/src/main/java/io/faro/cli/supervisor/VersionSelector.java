@@ -67,9 +67,9 @@ final class VersionSelector {
     trialFailureCount = 0;
   }
 
-  /** Records that the node exited with an error. */
-  void recordFailure() throws IOException {
-    if (isOnTrial() && ++trialFailureCount >= MAX_TRIAL_FAILURES) {
+  /** Records that the version on trial exited with an error. */
+  void recordTrialFailure() throws IOException {
+    if (++trialFailureCount >= MAX_TRIAL_FAILURES) {
       abandonTrial("failed " + trialFailureCount + " times");
     }
   }

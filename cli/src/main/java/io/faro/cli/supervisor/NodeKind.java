@@ -1,4 +1,4 @@
-package io.faro.cli.node;
+package io.faro.cli.supervisor;
 
 import java.util.Locale;
 

@@ -1,0 +1,109 @@
+package io.faro.cli.command;
+
+import io.faro.cli.node.CoordinatorMain;
+import io.faro.cli.output.StatusText;
+import io.faro.cli.supervisor.NodeKind;
+import io.faro.coordinator.CoordinatorOptions;
+import io.faro.coordinator.CoordinatorProcess;
+import io.faro.core.config.Configuration;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.CoordinatorList;
+import io.faro.transport.proto.CoordinatorRequest;
+import io.faro.transport.rpc.Method;
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code faro coordinator}. */
+@Command(name = "coordinator", description = "Run coordinators, and change their group.")
+final class CoordinatorCommand {
+  private static final String ADDRESS_DESCRIPTION = "The coordinator's advertised address.";
+
+  @Command(
+      name = "init",
+      description = {
+        "Create a new cluster in an empty data directory.",
+        "Run it once, on one coordinator. The others start with empty directories and join."
+      })
+  void initializeCluster(@Mixin NodeConfiguration node, @Mixin Output output) throws IOException {
+    Configuration configuration = Configuration.parse(node.readEntries(), CoordinatorOptions.ALL);
+    CoordinatorProcess.init(configuration);
+    String directory = configuration.get(CoordinatorOptions.DATA_DIR).toString();
+    output.printResult(Map.of("data_dir", directory), "Created a cluster in " + directory);
+  }
+
+  @Command(name = "run", description = "Run a coordinator in the foreground.")
+  int runCoordinator(@Mixin NodeConfiguration configuration) {
+    return CoordinatorMain.runCoordinator(configuration::readEntries);
+  }
+
+  @Command(
+      name = "supervise",
+      description = {Supervision.SUMMARY, Supervision.DETAILS})
+  int superviseCoordinator(@Mixin Supervision supervision)
+      throws IOException, InterruptedException {
+    return supervision.superviseNode(NodeKind.COORDINATOR, CoordinatorMain.class.getName());
+  }
+
+  @Command(name = "add", description = "Add a coordinator that runs on an empty data directory.")
+  void addCoordinator(
+      @Parameters(paramLabel = "HOST:PORT", description = ADDRESS_DESCRIPTION) String address,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    changeGroup(AdminMethods.ADD_COORDINATOR, address, connection, output);
+  }
+
+  @Command(name = "remove", description = "Remove a coordinator from the group.")
+  void removeCoordinator(
+      @Parameters(paramLabel = "HOST:PORT", description = ADDRESS_DESCRIPTION) String address,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    changeGroup(AdminMethods.REMOVE_COORDINATOR, address, connection, output);
+  }
+
+  @Command(name = "transfer-leader", description = "Make another coordinator the leader.")
+  void transferLeadership(
+      @Parameters(
+              paramLabel = "HOST:PORT",
+              arity = "0..1",
+              defaultValue = "",
+              description = "The new leader. Default: any follower.")
+          String address,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    changeGroup(AdminMethods.TRANSFER_LEADER, address, connection, output);
+  }
+
+  @Command(
+      name = "recover",
+      description = {
+        "After a majority is lost for good, make this stopped coordinator the only member.",
+        "Changes that only the lost coordinators had are lost."
+      })
+  void recoverGroup(
+      @Option(
+              names = "--force",
+              required = true,
+              description = "Confirms that no other coordinator will start with its old data.")
+          boolean unusedConfirmation,
+      @Mixin NodeConfiguration node,
+      @Mixin Output output)
+      throws IOException {
+    String summary =
+        CoordinatorProcess.recover(Configuration.parse(node.readEntries(), CoordinatorOptions.ALL));
+    output.printResult(Map.of("summary", summary), summary);
+  }
+
+  private static void changeGroup(
+      Method<CoordinatorRequest, CoordinatorList> method,
+      String address,
+      Connection connection,
+      Output output) {
+    CoordinatorList list =
+        connection.call(method, CoordinatorRequest.newBuilder().setAddress(address).build());
+    output.printResult(list, StatusText.formatCoordinators(list.getCoordinatorsList()));
+  }
+}

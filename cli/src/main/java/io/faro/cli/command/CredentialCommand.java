@@ -1,0 +1,55 @@
+package io.faro.cli.command;
+
+import io.faro.transport.auth.Credential;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.auth.SecretFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code faro credential}. */
+@Command(name = "credential", description = "Create credentials from the cluster's key file.")
+final class CredentialCommand {
+  /** The roles that an operator issues. Nodes and coordinators derive the others. */
+  enum IssuedRole {
+    ADMIN,
+    CLIENT,
+    MONITOR
+  }
+
+  @Command(name = "create", description = "Write a credential under the active key to a file.")
+  void createCredential(
+      @Option(
+              names = "--role",
+              required = true,
+              paramLabel = "ROLE",
+              description =
+                  "admin (all commands), client (drivers that register applications) or monitor"
+                      + " (metrics, status page and read-only commands).")
+          IssuedRole role,
+      @Option(
+              names = "--output",
+              required = true,
+              paramLabel = "FILE",
+              description = "The file to create or replace.")
+          Path outputFile,
+      @Mixin KeyCommand.KeyFile keyFile)
+      throws IOException {
+    Credential credential = keyFile.load().issue(Principal.of(Role.valueOf(role.name())));
+    if (Files.exists(outputFile) && Files.isSameFile(outputFile, keyFile.path)) {
+      throw new IllegalArgumentException("--output " + outputFile + " would replace the key file");
+    }
+    SecretFiles.write(outputFile, credential.encode() + "\n");
+    String roleName = role.name().toLowerCase(Locale.ROOT);
+    keyFile.output.printResult(
+        Map.of("role", roleName, "key_id", credential.getKeyId(), "file", outputFile.toString()),
+        "Wrote the %s credential of key %s to %s"
+            .formatted(roleName, credential.getKeyId(), outputFile));
+  }
+}

@@ -1,0 +1,88 @@
+package io.faro.cli.command;
+
+import io.faro.cli.node.ServerMain;
+import io.faro.cli.output.StatusText;
+import io.faro.cli.supervisor.NodeKind;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.Display;
+import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.RemoveServerRequest;
+import io.faro.transport.proto.ServerStatus;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code faro server}. */
+@Command(name = "server", description = "Run, list, decommission and remove shuffle servers.")
+final class ServerCommand {
+  @Command(
+      name = "run",
+      description = {
+        "Run a server in the foreground. It joins the cluster by itself.",
+        "SIGTERM is a planned stop: it redirects its writers, flushes, and exits with 0."
+      })
+  int runServer(@Mixin NodeConfiguration configuration) {
+    return ServerMain.runServer(configuration::readEntries);
+  }
+
+  @Command(
+      name = "supervise",
+      description = {Supervision.SUMMARY, Supervision.DETAILS})
+  int superviseServer(@Mixin Supervision supervision) throws IOException, InterruptedException {
+    return supervision.superviseNode(NodeKind.SERVER, ServerMain.class.getName());
+  }
+
+  @Command(name = "list", description = "List the servers with their domain, state and usage.")
+  void listServers(@Mixin Connection connection, @Mixin Output output) {
+    List<ServerStatus> servers = connection.getServers(List.of());
+    output.printResult(Map.of("servers", servers), StatusText.formatServers(servers));
+  }
+
+  @Command(
+      name = "decommission",
+      description = "Stop writes to a server, and copy its data to other servers.")
+  void decommissionServer(
+      @Parameters(paramLabel = "SERVER", description = "The server's name or id.") String server,
+      @Option(names = "--wait", description = "Wait until the server can be removed.") boolean wait,
+      @Option(
+              names = "--timeout",
+              paramLabel = "DURATION",
+              defaultValue = "24h",
+              description = "Limit of --wait. Default: 24h.")
+          Duration timeout,
+      @Option(names = "--cancel", description = "Return the server to service.") boolean cancel,
+      @Mixin Connection connection,
+      @Mixin Output output)
+      throws InterruptedException {
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(server).setCancel(cancel).build();
+    ServerStatus result =
+        Polling.pollUntil(
+            () -> connection.call(AdminMethods.DECOMMISSION_SERVER, request),
+            status -> !wait || cancel || status.getDecommissioned(),
+            status -> Display.formatBytes(status.getUnderReplicatedBytes()) + " left to copy",
+            timeout,
+            output);
+    output.printResult(result, StatusText.formatServers(List.of(result)));
+  }
+
+  @Command(name = "remove", description = "Remove a decommissioned or dead server for good.")
+  void removeServer(
+      @Parameters(paramLabel = "SERVER", description = "The server's name or id.") String server,
+      @Option(
+              names = "--force",
+              description = "Remove it in any state. Blocks that only it holds are lost.")
+          boolean force,
+      @Mixin Connection connection,
+      @Mixin Output output) {
+    connection.call(
+        AdminMethods.REMOVE_SERVER,
+        RemoveServerRequest.newBuilder().setServer(server).setForce(force).build());
+    output.printResult(Map.of("removed", server), "Removed server " + server);
+  }
+}

@@ -1,0 +1,86 @@
+package io.faro.cli.node;
+
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
+
+import ch.qos.logback.classic.Level;
+import io.faro.cli.config.Logging;
+import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.supervisor.PidFile;
+import io.faro.cli.supervisor.StateDirectory;
+import io.faro.core.NodeLifecycle;
+import io.faro.core.Version;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.config.Option;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToIntBiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The start-up that servers and coordinators share, and their side of the supervisor protocol. */
+final class NodeRunner implements NodeLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
+
+  /** Null if the node has no supervisor. */
+  private final @Nullable StateDirectory state;
+
+  private NodeRunner(@Nullable StateDirectory state) {
+    this.state = state;
+  }
+
+  /** Reads the configuration file that is the only argument of a node's main class. */
+  static Map<String, String> readConfigurationFile(String[] args) {
+    if (args.length != 1) {
+      throw new ConfigurationException("expected one argument, the configuration file");
+    }
+    return PropertiesFiles.read(Path.of(args[0]));
+  }
+
+  /** Validates {@code entries}, runs {@code node} until it stops, and returns its exit code. */
+  static int runNode(
+      Supplier<Map<String, String>> entries,
+      List<Option<?>> options,
+      ToIntBiFunction<Configuration, NodeLifecycle> node) {
+    Logging.configure(Level.INFO);
+    String statePath = System.getenv(StateDirectory.ENVIRONMENT_VARIABLE);
+    StateDirectory state = statePath == null ? null : new StateDirectory(Path.of(statePath));
+    try (PidFile unused = state == null ? null : PidFile.acquire(state.getNodePidFile())) {
+      return node.applyAsInt(Configuration.parse(entries.get(), options), new NodeRunner(state));
+    } catch (ConfigurationException e) {
+      LOG.error("Invalid configuration: {}", e.getMessage());
+      return EXIT_MISCONFIGURED;
+    } catch (IOException e) {
+      LOG.error("Cannot start: {}", e.toString());
+      return EXIT_FAILED;
+    } catch (RuntimeException | LinkageError e) {
+      LOG.error("Unexpected failure", e);
+      return EXIT_FAILED;
+    }
+  }
+
+  @Override
+  public void onReady() {
+    try {
+      if (state != null) {
+        state.write(READY_VERSION, Version.CURRENT);
+      }
+    } catch (IOException e) {
+      LOG.error("Cannot report readiness to the supervisor: {}", e.toString());
+    }
+  }
+
+  @Override
+  public void onUpgrade(String targetVersion) throws IOException {
+    if (state == null) {
+      LOG.warn("The upgrade expects version {}, but no supervisor will start it", targetVersion);
+    } else {
+      state.write(TARGET_VERSION, targetVersion);
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package io.faro.cli.output;
+
+import static io.faro.transport.Display.formatBytes;
+import static io.faro.transport.Display.formatEnum;
+import static io.faro.transport.Display.formatMillis;
+import static io.faro.transport.Display.sumDisks;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import io.faro.transport.Display;
+import io.faro.transport.proto.ApplicationList;
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.MaintenanceLockStatus;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.UpgradeStep;
+import io.faro.transport.proto.WaitTimes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** Formats status messages for a terminal. */
+public final class StatusText {
+  private StatusText() {}
+
+  /** Returns totals, and lists only the servers that are not serving normally. */
+  public static String formatCluster(ClusterStatus status) {
+    List<ServerStatus> servers = status.getServersList();
+    List<String> sections = new ArrayList<>();
+    sections.add(
+        new Table("Cluster", status.getClusterId())
+            .addRow("Servers", servers.size() + " (" + countBy(servers, Display::formatState) + ")")
+            .addRow("Versions", countBy(servers, ServerStatus::getVersion))
+            .addRow(
+                "Buffer",
+                "%s dirty, %s used of %s"
+                    .formatted(
+                        sumBytes(servers, server -> server.getLoad().getDirtyBytes()),
+                        sumBytes(servers, server -> server.getLoad().getBufferUsedBytes()),
+                        sumBytes(servers, server -> server.getLoad().getBufferCapacityBytes())))
+            .addRow(
+                "Disk",
+                "%s stored, %s free, format %d"
+                    .formatted(
+                        sumBytes(servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
+                        sumBytes(servers, server -> sumDisks(server, DiskReport::getFreeBytes)),
+                        status.getDiskFormat()))
+            .addRow("Under-replicated", sumBytes(servers, ServerStatus::getUnderReplicatedBytes))
+            .addRow("Applications", status.getApplicationCount())
+            .toString());
+    sections.add(formatCoordinators(status.getCoordinatorsList()));
+    List<ServerStatus> abnormalServers =
+        servers.stream()
+            .filter(s -> !Display.formatState(s).equals("serving") || !s.getFailure().isEmpty())
+            .toList();
+    if (!abnormalServers.isEmpty()) {
+      sections.add(formatServers(abnormalServers));
+    }
+    if (status.getLocksCount() > 0) {
+      sections.add(formatLocks(status.getLocksList()));
+    }
+    sections.add(formatUpgrade(status.getUpgrade()));
+    return String.join("\n\n", sections);
+  }
+
+  public static String formatCoordinators(List<CoordinatorStatus> coordinators) {
+    Table table = new Table("COORDINATOR", "STATE", "VERSION", "HTTP", "DETAIL");
+    for (CoordinatorStatus coordinator : coordinators) {
+      table.addRow(
+          coordinator.getAddress(),
+          formatEnum(coordinator.getState()),
+          coordinator.getVersion(),
+          coordinator.getHttpAddress(),
+          coordinator.getDetail());
+    }
+    return table.toString();
+  }
+
+  public static String formatServers(List<ServerStatus> servers) {
+    Table table =
+        new Table(
+            "SERVER", "ID", "ADDRESS", "DOMAIN", "RACK", "STATE", "VERSION", "DIRTY", "STORED",
+            "FREE", "FAILURE");
+    for (ServerStatus server : servers) {
+      ServerLoad load = server.getLoad();
+      table.addRow(
+          server.getName(),
+          server.getServerId(),
+          server.getAddress(),
+          server.getDomain(),
+          server.getRack(),
+          Display.formatState(server),
+          server.getVersion(),
+          formatBytes(load.getDirtyBytes()),
+          formatBytes(sumDisks(server, DiskReport::getStoredBytes)),
+          formatBytes(sumDisks(server, DiskReport::getFreeBytes)),
+          server.getFailure());
+    }
+    return table.toString();
+  }
+
+  public static String formatDisks(List<ServerStatus> servers) {
+    Table table = new Table("SERVER", "PATH", "STATE", "STORED", "FREE", "CAPACITY");
+    for (ServerStatus server : servers) {
+      for (DiskReport disk : server.getLoad().getDisksList()) {
+        table.addRow(
+            server.getName(),
+            disk.getPath(),
+            disk.getState(),
+            formatBytes(disk.getStoredBytes()),
+            formatBytes(disk.getFreeBytes()),
+            formatBytes(disk.getCapacityBytes()));
+      }
+    }
+    return table.toString();
+  }
+
+  /** Returns the progress, and lists the steps that are in progress, failed or skipped. */
+  public static String formatUpgrade(UpgradeStatus upgrade) {
+    String summary = formatUpgradeLine(upgrade);
+    List<UpgradeStep> steps =
+        upgrade.getStepsList().stream()
+            .filter(step -> step.getState() != StepState.STEP_STATE_PENDING)
+            .filter(step -> step.getState() != StepState.STEP_STATE_DONE)
+            .toList();
+    Table table = new Table("PROCESS", "STATE", "FROM", "TO", "DETAIL");
+    for (UpgradeStep step : steps) {
+      table.addRow(
+          step.getName(),
+          formatEnum(step.getState()),
+          step.getFromVersion(),
+          step.getTargetVersion(),
+          step.getDetail());
+    }
+    return steps.isEmpty() ? summary : summary + "\n" + table;
+  }
+
+  public static String formatUpgradeLine(UpgradeStatus upgrade) {
+    String reason = Display.getUpgradeReason(upgrade);
+    return Table.escapeText(
+        Display.formatUpgrade(upgrade) + (reason.isEmpty() ? "" : " (" + reason + ")"));
+  }
+
+  public static String formatApplications(ApplicationList list) {
+    Table table = new Table("ID", "ENGINE ID", "USER", "STATE", "STARTED", "STORED", "NAME");
+    for (ApplicationStatus application : list.getApplicationsList()) {
+      table.addRow(
+          application.getApplicationId(),
+          application.getExternalId(),
+          application.getUser(),
+          formatApplicationState(application),
+          Display.formatTime(application.getStartEpochMillis()),
+          formatBytes(application.getStoredBytes()),
+          application.getName());
+    }
+    int omittedCount = list.getTotalCount() - list.getApplicationsCount();
+    return table + (omittedCount > 0 ? "\n" + omittedCount + " more; see --limit" : "");
+  }
+
+  public static String formatApplication(ApplicationStatus application) {
+    WaitTimes waits = application.getWaitTimes();
+    long endMillis = application.getEndEpochMillis();
+    return new Table("Application", application.getApplicationId())
+            .addRow("Name", application.getName())
+            .addRow("User", application.getUser())
+            .addRow("Engine id", application.getExternalId())
+            .addRow("State", formatApplicationState(application))
+            .addRow("Durability", application.getDiskDurability() ? "disk" : "replicated")
+            .addRow("Started", Display.formatTime(application.getStartEpochMillis()))
+            .addRow("Ended", endMillis == 0 ? "" : Display.formatTime(endMillis))
+            .addRow("Stored", formatBytes(application.getStoredBytes()))
+            .addRow("Peak stored", formatBytes(application.getPeakStoredBytes()))
+        + "\n\n"
+        + new Table("TASKS WAITED FOR", "TOTAL")
+            .addRow("push acknowledgements", formatMillis(waits.getPushMillis()))
+            .addRow("buffer space (flow control)", formatMillis(waits.getFlowControlMillis()))
+            .addRow("write redirects", formatMillis(waits.getWriteRedirectMillis()))
+            .addRow("fetches", formatMillis(waits.getFetchMillis()))
+            .addRow("unavailable servers", formatMillis(waits.getReadUnavailableMillis()));
+  }
+
+  private static String formatApplicationState(ApplicationStatus application) {
+    return application.getOverQuota() ? "over_quota" : formatEnum(application.getState());
+  }
+
+  private static String formatLocks(List<MaintenanceLockStatus> locks) {
+    Table table = new Table("LOCK", "DOMAIN", "SERVER IDS", "EXPIRES IN", "REASON");
+    for (MaintenanceLockStatus lock : locks) {
+      table.addRow(
+          lock.getLockId(),
+          lock.getDomain(),
+          lock.getServerIdsList().stream().map(Object::toString).collect(joining(",")),
+          formatMillis(lock.getRemainingMillis()),
+          lock.getReason());
+    }
+    return table.toString();
+  }
+
+  private static String countBy(List<ServerStatus> servers, Function<ServerStatus, String> key) {
+    return servers.stream().collect(groupingBy(key, TreeMap::new, counting())).entrySet().stream()
+        .map(entry -> entry.getKey() + ": " + entry.getValue())
+        .collect(joining(", "));
+  }
+
+  private static String sumBytes(List<ServerStatus> servers, ToLongFunction<ServerStatus> field) {
+    return formatBytes(servers.stream().mapToLong(field).sum());
+  }
+}

@@ -1,0 +1,255 @@
+package io.faro.coordinator.page;
+
+import static io.faro.transport.Display.formatBytes;
+import static io.faro.transport.Display.formatEnum;
+import static io.faro.transport.Display.formatMillis;
+import static io.faro.transport.Display.sumDisks;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.faro.transport.Display;
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.UpgradeStep;
+import io.faro.transport.proto.WaitTimes;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** Renders the status page. It has no scripts, and reloads itself. */
+public final class StatusPage {
+  private static final Html STYLE = Html.of(readResource("status.css"));
+
+  private StatusPage() {}
+
+  public static String render(ClusterStatus status) {
+    return Html.of(
+            """
+            <!doctype html>
+            <html lang="en">
+            <meta charset="utf-8">
+            <meta name="viewport" content="width=device-width, initial-scale=1">
+            <meta http-equiv="refresh" content="3">
+            <link rel="icon" href="data:,">
+            <title>Faro status</title>
+            <style>%s</style>
+            <header><h1>Faro</h1><span>cluster %s</span></header>
+            %s
+            </html>
+            """,
+            STYLE,
+            status.getClusterId(),
+            Html.concat(
+                Stream.of(
+                    renderTotals(status),
+                    renderUpgrade(status.getUpgrade()),
+                    renderFleet(status.getServersList()),
+                    renderLocks(status),
+                    renderApplications(status.getLargestApplicationsList()),
+                    renderCoordinators(status))))
+        .toString();
+  }
+
+  private static Html renderTotals(ClusterStatus status) {
+    List<ServerStatus> servers = status.getServersList();
+    long servingCount =
+        servers.stream().filter(server -> Display.formatState(server).equals("serving")).count();
+    String total = "<div><b>%s</b>%s</div>";
+    return Html.of(
+        "<section class=\"totals\">%s%s%s%s%s</section>",
+        Html.of(total, servingCount + " of " + servers.size(), "servers serving"),
+        Html.of(total, status.getApplicationCount(), "running applications"),
+        Html.of(
+            total,
+            sumBytes(servers, server -> server.getLoad().getDirtyBytes()),
+            "unflushed, in buffers of "
+                + sumBytes(servers, server -> server.getLoad().getBufferCapacityBytes())),
+        Html.of(
+            total,
+            sumBytes(servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
+            "on disk, "
+                + sumBytes(servers, server -> sumDisks(server, DiskReport::getFreeBytes))
+                + " free"),
+        Html.of(
+            total, sumBytes(servers, ServerStatus::getUnderReplicatedBytes), "under-replicated"));
+  }
+
+  private static Html renderUpgrade(UpgradeStatus upgrade) {
+    Html steps = Html.concat(upgrade.getStepsList().stream().map(StatusPage::renderStep));
+    List<Html> problems =
+        upgrade.getStepsList().stream()
+            .filter(
+                step ->
+                    step.getState() == StepState.STEP_STATE_FAILED
+                        || step.getState() == StepState.STEP_STATE_SKIPPED)
+            .map(
+                step ->
+                    Html.createRow(
+                        "td", step.getName(), formatEnum(step.getState()), step.getDetail()))
+            .toList();
+    return renderSection(
+        "Upgrade",
+        Html.of(
+            "<p><b>%s</b> <span class=\"%s\">%s</span></p><div class=\"steps\">%s</div>%s",
+            Display.formatUpgrade(upgrade),
+            upgrade.getFailed() ? "error" : "note",
+            Display.getUpgradeReason(upgrade),
+            steps,
+            problems.isEmpty()
+                ? Html.EMPTY
+                : renderTable(problems.stream(), "Process", "State", "Reason")));
+  }
+
+  private static Html renderStep(UpgradeStep step) {
+    String state = formatEnum(step.getState());
+    return Html.of("<i class=\"%s\" title=\"%s: %s\"></i>", state, step.getName(), state);
+  }
+
+  private static Html renderFleet(List<ServerStatus> servers) {
+    Stream<Html> domains =
+        servers.stream()
+            .collect(groupingBy(ServerStatus::getDomain, TreeMap::new, toList()))
+            .entrySet()
+            .stream()
+            .map(
+                domain ->
+                    Html.of(
+                        "<div class=\"domain\"><h3>Domain %s</h3>%s</div>",
+                        domain.getKey(),
+                        Html.concat(domain.getValue().stream().map(StatusPage::renderServer))));
+    return renderSection(
+        "Servers by upgrade domain",
+        Html.of("<div class=\"fleet\">%s</div>", Html.concat(domains)));
+  }
+
+  private static Html renderServer(ServerStatus server) {
+    ServerLoad load = server.getLoad();
+    String state = Display.formatState(server);
+    long diskCapacity = sumDisks(server, DiskReport::getCapacityBytes);
+    return Html.of(
+        """
+        <div class="server %s" title="%s, id %s, %s"><b>%s</b>
+        <small><span>%s</span><span>%s</span></small>%s%s%s</div>\
+        """,
+        state,
+        server.getName(),
+        server.getServerId(),
+        server.getAddress(),
+        server.getName(),
+        state,
+        server.getVersion(),
+        renderUsage("buffer", load.getDirtyBytes(), load.getBufferCapacityBytes()),
+        renderUsage(
+            "disk", diskCapacity - sumDisks(server, DiskReport::getFreeBytes), diskCapacity),
+        server.getFailure().isEmpty()
+            ? Html.EMPTY
+            : Html.of("<small class=\"error\">%s</small>", server.getFailure()));
+  }
+
+  private static Html renderUsage(String label, long usedBytes, long capacityBytes) {
+    long percent = Math.round(100.0 * usedBytes / Math.max(1, capacityBytes));
+    return Html.of(
+        "<small class=\"usage\" style=\"--used:%s%%\" title=\"%s of %s\">%s<span>%s%%</span></small>",
+        percent, formatBytes(usedBytes), formatBytes(capacityBytes), label, percent);
+  }
+
+  private static Html renderLocks(ClusterStatus status) {
+    if (status.getLocksCount() == 0) {
+      return Html.EMPTY;
+    }
+    Stream<Html> rows =
+        status.getLocksList().stream()
+            .map(
+                lock ->
+                    Html.createRow(
+                        "td",
+                        lock.getLockId(),
+                        lock.getDomain(),
+                        lock.getServerIdsCount(),
+                        formatMillis(lock.getRemainingMillis()),
+                        lock.getReason()));
+    return renderSection(
+        "Maintenance locks",
+        renderTable(rows, "Lock", "Domain", "Servers", "Expires in", "Reason"));
+  }
+
+  private static Html renderApplications(List<ApplicationStatus> applications) {
+    return renderSection(
+        "Largest applications",
+        applications.isEmpty()
+            ? Html.of("<p class=\"note\">No application is running.</p>")
+            : renderTable(
+                applications.stream().map(StatusPage::renderApplication),
+                "Id",
+                "Name",
+                "User",
+                "Engine id",
+                "Stored",
+                "Flow control wait",
+                "Redirect wait",
+                "Read wait"));
+  }
+
+  private static Html renderApplication(ApplicationStatus application) {
+    WaitTimes waits = application.getWaitTimes();
+    return Html.createRow(
+        "td",
+        application.getApplicationId(),
+        application.getName(),
+        application.getUser(),
+        application.getExternalId(),
+        Html.of(
+            "%s <span class=\"error\">%s</span>",
+            formatBytes(application.getStoredBytes()),
+            application.getOverQuota() ? "over quota" : ""),
+        formatMillis(waits.getFlowControlMillis()),
+        formatMillis(waits.getWriteRedirectMillis()),
+        formatMillis(waits.getReadUnavailableMillis()));
+  }
+
+  private static Html renderCoordinators(ClusterStatus status) {
+    Stream<Html> rows =
+        status.getCoordinatorsList().stream()
+            .map(
+                coordinator ->
+                    Html.createRow(
+                        "td",
+                        coordinator.getAddress(),
+                        formatEnum(coordinator.getState()),
+                        coordinator.getVersion(),
+                        coordinator.getDetail()));
+    return renderSection(
+        "Coordinators", renderTable(rows, "Address", "State", "Version", "Detail"));
+  }
+
+  private static Html renderSection(String title, Html content) {
+    return Html.of("<section><h2>%s</h2>%s</section>", title, content);
+  }
+
+  private static Html renderTable(Stream<Html> rows, Object... headers) {
+    return Html.of("<table>%s%s</table>", Html.createRow("th", headers), Html.concat(rows));
+  }
+
+  private static String sumBytes(List<ServerStatus> servers, ToLongFunction<ServerStatus> field) {
+    return formatBytes(servers.stream().mapToLong(field).sum());
+  }
+
+  private static String readResource(String name) {
+    try (InputStream stream = requireNonNull(StatusPage.class.getResourceAsStream(name))) {
+      return new String(stream.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

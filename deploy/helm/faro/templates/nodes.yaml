@@ -1,0 +1,108 @@
+{{- range $kind := list "coordinator" "server" }}
+{{- $context := dict "root" $ "kind" $kind }}
+{{- $values := get $.Values $kind }}
+{{- $name := printf "%s-%s" $.Release.Name $kind }}
+{{- $port := include "faro.port" $context | int }}
+{{- $diskIndexes := until (int (default 1 $values.diskCount)) }}
+{{- $scheme := empty $.Values.tlsSecretName | ternary "HTTP" "HTTPS" }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ $name }}
+  labels: {{- include "faro.labels" $context | nindent 4 }}
+spec:
+  clusterIP: None
+  # Coordinators must reach each other to become ready, and a draining server still serves reads.
+  publishNotReadyAddresses: true
+  selector: {{- include "faro.labels" $context | nindent 4 }}
+  ports:
+    - name: rpc
+      port: {{ $port }}
+    - name: http
+      port: {{ add1 $port }}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ $name }}
+  labels: {{- include "faro.labels" $context | nindent 4 }}
+spec:
+  maxUnavailable: 1
+  # A server under a maintenance lock is not ready, and may be evicted.
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {{- include "faro.labels" $context | nindent 6 }}
+---
+apiVersion: apps/v1
+kind: StatefulSet
+metadata:
+  name: {{ $name }}
+  labels: {{- include "faro.labels" $context | nindent 4 }}
+spec:
+  serviceName: {{ $name }}
+  replicas: {{ $values.replicas }}
+  podManagementPolicy: Parallel
+  updateStrategy:
+    # The upgrade job deletes server pods under a maintenance lock.
+    type: {{ eq $kind "server" | ternary "OnDelete" "RollingUpdate" }}
+  selector:
+    matchLabels: {{- include "faro.labels" $context | nindent 6 }}
+  template:
+    metadata:
+      labels: {{- include "faro.labels" $context | nindent 8 }}
+    spec:
+      {{- include "faro.podSecurity" $ | nindent 6 }}
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: {{ default 60 $values.terminationGracePeriodSeconds }}
+      nodeSelector: {{ toJson $values.nodeSelector }}
+      tolerations: {{ toJson $values.tolerations }}
+      affinity:
+        # Two copies of a block, or two votes, must not be on one machine.
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels: {{- include "faro.labels" $context | nindent 18 }}
+      containers:
+        - name: {{ $kind }}
+          {{- include "faro.container" $ | nindent 10 }}
+          args:
+            - {{ $kind }}
+            - run
+            {{- include "faro.options" $context | trim | nindent 12 }}
+          env:
+            - name: POD_NAME
+              valueFrom:
+                fieldRef:
+                  fieldPath: metadata.name
+            # A replaced pod has a new IP address, so the JVM must not cache the old one.
+            - name: FARO_JAVA_OPTS
+              value: {{ printf "-Dsun.net.inetaddr.ttl=2 %s" $values.javaOptions | quote }}
+          ports:
+            - name: rpc
+              containerPort: {{ $port }}
+            - name: http
+              containerPort: {{ add1 $port }}
+          # There is no liveness probe, because it could kill a server during a flush.
+          readinessProbe:
+            httpGet:
+              path: /ready
+              port: http
+              scheme: {{ $scheme }}
+            periodSeconds: 2
+          resources: {{ toJson $values.resources }}
+          volumeMounts:
+            {{- include "faro.secretMounts" $ | nindent 12 }}
+            {{- range $diskIndexes }}
+            - name: data-{{ . }}
+              mountPath: /data/{{ . }}
+            {{- end }}
+      volumes: {{- include "faro.secretVolumes" (dict "root" $ "secretKey" "cluster.key") | nindent 8 }}
+  volumeClaimTemplates:
+    {{- range $diskIndexes }}
+    - metadata:
+        name: data-{{ . }}
+      spec: {{- include "faro.volumeClaim" $values | nindent 8 }}
+    {{- end }}
+{{- end }}

@@ -1,0 +1,54 @@
+# Required: an image built from deploy/docker/Dockerfile, such as registry.example.com/faro:0.1.0.
+image: ""
+imagePullSecrets: []
+
+# An existing Secret with the keys cluster.key and admin.credential; see docs/deployment.md.
+secretName: faro
+
+# An existing Secret with tls.crt, tls.key (PKCS #8) and ca.crt. Setting it turns TLS on. The
+# certificate must name *.RELEASE-server.NAMESPACE.svc and *.RELEASE-coordinator.NAMESPACE.svc.
+tlsSecretName: ""
+
+server:
+  replicas: 6
+  # Options of docs/configuration.md. The chart sets the addresses, directories and secrets.
+  options:
+    buffer-size: 4g
+  javaOptions: -Xmx1g
+  # One volume and data directory for each disk.
+  diskCount: 1
+  diskSize: 100Gi
+  storageClassName: ""
+  # SIGKILL follows this period, so it must outlast the flush of a full buffer.
+  terminationGracePeriodSeconds: 900
+  # Memory: the buffer, a quarter of it for reads (at most 1g), the heap, and 1g for the rest.
+  resources:
+    requests:
+      cpu: "2"
+      memory: 7Gi
+    limits:
+      memory: 7Gi
+  nodeSelector: {}
+  tolerations: []
+
+coordinator:
+  # Fixed at installation.
+  replicas: 3
+  options: {}
+  javaOptions: -Xmx1g
+  diskSize: 5Gi
+  storageClassName: ""
+  resources:
+    requests:
+      cpu: "1"
+      memory: 2Gi
+    limits:
+      memory: 2Gi
+  nodeSelector: {}
+  tolerations: []
+
+upgrade:
+  # Most servers that restart at once. A wave never spans two upgrade domains.
+  waveSize: 20
+  # How long a wave may be down before its data is repaired elsewhere.
+  lockTimeToLive: 10m

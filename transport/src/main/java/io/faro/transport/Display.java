@@ -1,0 +1,110 @@
+package io.faro.transport;
+
+import com.google.protobuf.Descriptors.EnumValueDescriptor;
+import com.google.protobuf.ProtocolMessageEnum;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.function.ToLongFunction;
+
+/** The text that commands and the status page show for the values of status messages. */
+public final class Display {
+  private static final String[] SIZE_UNITS = {"KiB", "MiB", "GiB", "TiB", "PiB", "EiB"};
+
+  private Display() {}
+
+  /** Returns {@code catching_up} for {@code COORDINATOR_STATE_CATCHING_UP}. */
+  public static String formatEnum(EnumValueDescriptor constant) {
+    String prefix = constant.getType().getName().replaceAll("(?<=.)([A-Z])", "_$1") + "_";
+    return constant.getName().toLowerCase(Locale.ROOT).replace(prefix.toLowerCase(Locale.ROOT), "");
+  }
+
+  /** As {@link #formatEnum(EnumValueDescriptor)}; {@code unknown} for a newer version's value. */
+  public static String formatEnum(ProtocolMessageEnum constant) {
+    return constant.toString().equals("UNRECOGNIZED")
+        ? "unknown"
+        : formatEnum(constant.getValueDescriptor());
+  }
+
+  public static String formatBytes(long bytes) {
+    if (bytes < 1024) {
+      return bytes + " B";
+    }
+    int exponent = (63 - Long.numberOfLeadingZeros(bytes)) / 10;
+    double amount = (double) bytes / (1L << (10 * exponent));
+    return String.format(Locale.ROOT, "%.1f %s", amount, SIZE_UNITS[exponent - 1]);
+  }
+
+  public static String formatMillis(long millis) {
+    long seconds = millis / 1000;
+    if (seconds < 60) {
+      return String.format(Locale.ROOT, "%.1fs", millis / 1000.0);
+    }
+    return seconds < 3600
+        ? String.format(Locale.ROOT, "%dm%02ds", seconds / 60, seconds % 60)
+        : String.format(Locale.ROOT, "%dh%02dm", seconds / 3600, seconds / 60 % 60);
+  }
+
+  public static String formatTime(long epochMillis) {
+    return Instant.ofEpochMilli(epochMillis).truncatedTo(ChronoUnit.SECONDS).toString();
+  }
+
+  /** Combines a server's membership status, liveness and phase into one word. */
+  public static String formatState(ServerStatus server) {
+    if (server.getDecommissioned()) {
+      return "decommissioned";
+    }
+    if (server.getStatus() != MemberStatus.MEMBER_STATUS_ACTIVE) {
+      return formatEnum(server.getStatus());
+    }
+    return server.getLive() ? formatEnum(server.getPhase()) : "unreachable";
+  }
+
+  /** Returns the sum of {@code field} over the disks of {@code server}. */
+  public static long sumDisks(ServerStatus server, ToLongFunction<DiskReport> field) {
+    return server.getLoad().getDisksList().stream().mapToLong(field).sum();
+  }
+
+  public static long countSteps(UpgradeStatus upgrade, StepState state) {
+    return upgrade.getStepsList().stream().filter(step -> step.getState() == state).count();
+  }
+
+  /** Returns one line with the kind, state and progress of {@code upgrade}. */
+  public static String formatUpgrade(UpgradeStatus upgrade) {
+    if (upgrade.getState() == UpgradeState.UPGRADE_STATE_NONE) {
+      return "No upgrade has been started";
+    }
+    long skippedCount = countSteps(upgrade, StepState.STEP_STATE_SKIPPED);
+    return "%s %s: wave %d of %d, %d of %d processes restarted%s"
+        .formatted(
+            formatUpgradeKind(upgrade),
+            formatEnum(upgrade.getState()),
+            upgrade.getWavesCount(),
+            upgrade.getPlannedWaveCount(),
+            countSteps(upgrade, StepState.STEP_STATE_DONE),
+            upgrade.getStepsCount(),
+            skippedCount == 0 ? "" : ", " + skippedCount + " skipped");
+  }
+
+  /** Returns why {@code upgrade} is paused or what it waits for; empty if neither applies. */
+  public static String getUpgradeReason(UpgradeStatus upgrade) {
+    return upgrade.getPauseReason().isEmpty()
+        ? upgrade.getWaitingReason()
+        : upgrade.getPauseReason();
+  }
+
+  private static String formatUpgradeKind(UpgradeStatus upgrade) {
+    if (upgrade.getRollback()) {
+      return "Rollback";
+    }
+    return upgrade.getTargetVersion().isEmpty()
+        ? "Rolling restart"
+        : "Upgrade to " + upgrade.getTargetVersion();
+  }
+}
