@@ -27,7 +27,7 @@ final class DrainController {
   /** The effects of the transitions. Futures may complete on any thread. */
   interface Actions {
     /** The state or the failure has changed. */
-    void onChanged();
+    void onChanged(State state);
 
     /** Finishes the admitted pushes, flushes, and writes the checkpoint. */
     CompletableFuture<Void> flush();
@@ -146,7 +146,7 @@ final class DrainController {
     if (!reason.equals(failure)) {
       LOG.error("Staying up and retrying: {}", reason);
       failure = reason;
-      actions.onChanged();
+      actions.onChanged(state);
     }
     loop.schedule(
         RETRY_DELAY,
@@ -160,7 +160,7 @@ final class DrainController {
     if (state != newState) {
       LOG.info("Drain state: {}", newState);
       state = newState;
-      actions.onChanged();
+      actions.onChanged(state);
     }
   }
 }

@@ -44,6 +44,7 @@ final class PushService {
   private final ApplicationTable applications;
   private final HotGroupDetector hotGroups;
   private final RepairService repair;
+  private final Forwarder forwarder;
   private final Counters counters;
   private final MemoryBudget budget;
   private final CreditTable credits;
@@ -57,12 +58,14 @@ final class PushService {
       ApplicationTable applications,
       HotGroupDetector hotGroups,
       RepairService repair,
+      Forwarder forwarder,
       Counters counters) {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
     this.hotGroups = hotGroups;
     this.repair = repair;
+    this.forwarder = forwarder;
     this.counters = counters;
     this.budget = new MemoryBudget(platform, new BufferPool(), SHARE_FACTOR, MAX_CREDIT_WAIT);
     this.credits = new CreditTable(platform, CREDIT_LIFETIME);
@@ -233,10 +236,17 @@ final class PushService {
       try {
         AppendResult result = append(payload);
         PushResponse.Builder response = recordSlices(result);
-        reservation.release();
-        response.setCongested(!budget.isAvailable(applicationId, 2L * payload.readableBytes()));
-        result
-            .synced()
+        int byteCount = payload.readableBytes();
+        // A forward retains the payload, which stays within the budget through the reservation.
+        forwarder
+            .forward(call.getRequest(), payload)
+            .thenCompose(
+                forwarded -> {
+                  reservation.release();
+                  response.mergeFrom(forwarded);
+                  response.setCongested(!budget.isAvailable(applicationId, 2L * byteCount));
+                  return result.synced();
+                })
             .whenComplete(
                 (ignored, failure) -> {
                   if (failure == null) {

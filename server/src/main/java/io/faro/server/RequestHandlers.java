@@ -42,13 +42,15 @@ final class RequestHandlers {
       long incarnation,
       BlockStore store,
       RepairService repair,
+      Forwarder forwarder,
       Counters counters) {
     this.store = store;
     this.incarnation = incarnation;
     this.applications = new ApplicationTable(store);
     this.hotGroups = new HotGroupDetector(settings.hotGroupBytes());
     this.pushes =
-        new PushService(platform, store, phase, applications, hotGroups, repair, counters);
+        new PushService(
+            platform, store, phase, applications, hotGroups, repair, forwarder, counters);
     this.reads =
         new ReadService(platform, store, phase, applications, counters, settings.readBufferBytes());
     this.service =

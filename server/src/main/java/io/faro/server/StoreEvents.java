@@ -14,6 +14,7 @@ final class StoreEvents implements BlockStore.Listener {
   private final EventLoop loop;
   private final AtomicBoolean spaceEventQueued = new AtomicBoolean();
   private final AtomicLong lossCount = new AtomicLong();
+  private long reportedLossCount;
   private Runnable spaceHandler = () -> {};
   private Runnable lossHandler = () -> {};
 
@@ -29,6 +30,16 @@ final class StoreEvents implements BlockStore.Listener {
 
   long getLossCount() {
     return lossCount.get();
+  }
+
+  /** Records that the coordinator knows of {@code count} losses. Call it on the loop. */
+  void markReported(long count) {
+    reportedLossCount = count;
+  }
+
+  /** Call it on the loop. */
+  boolean isEveryLossReported() {
+    return lossCount.get() == reportedLossCount;
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.faro.transport.proto.DiskRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.proto.WaitReport;
@@ -151,6 +152,21 @@ class RequestTest extends ClusterFixture {
         () ->
             coordinator.getHeartbeat(1).getInventory().getApplicationsList().stream()
                 .anyMatch(usage -> usage.getActive() && usage.getWaitTimes().equals(waitTimes)));
+  }
+
+  @Test
+  void reportsASliceAsForwardedOnlyIfThePeerStoredIt() {
+    cluster.start(2);
+    waitUntil(() -> coordinator.knowsCurrentMap(1));
+    PushRequest.Builder request = client.newPush(REPLICATED_GROUP);
+    request.getSlicesBuilder(0).setForwardServerId(2);
+
+    assertThat(client.push(request, client.newBlock(1)).getForwardedSliceIndexesList())
+        .containsExactly(0);
+    assertThat(cluster.connect(2).readAttempts()).containsExactly(1L);
+    cluster.stop(2);
+    assertThat(client.push(request, client.newBlock(2)).getForwardedSliceIndexesList()).isEmpty();
+    assertThat(client.readAttempts()).containsExactly(1L, 2L);
   }
 
   @Test

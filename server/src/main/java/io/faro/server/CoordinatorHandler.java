@@ -1,0 +1,166 @@
+package io.faro.server;
+
+import io.faro.core.Address;
+import io.faro.core.placement.ClusterMap;
+import io.faro.server.DrainController.State;
+import io.faro.server.repair.RepairService;
+import io.faro.storage.BlockStore;
+import io.faro.storage.ServerIdentity;
+import io.faro.storage.StorageStatistics;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.DrainOrder;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RegisterServerResponse;
+import io.faro.transport.rpc.RpcException;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reports a server's state to the coordinator and applies its orders. On the control loop. */
+final class CoordinatorHandler implements CoordinatorLink.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHandler.class);
+
+  /** A repeated flush-ahead leaves this much dirty, so that it writes no tiny runs. */
+  private static final long FLUSH_AHEAD_RESIDUE_SECONDS = 1;
+
+  /** In heartbeat intervals. */
+  private static final int MAX_FLEET_SAMPLE_AGE = 3;
+
+  private final ServerState state;
+  private final Address address;
+  private final DrainController drain;
+  private final CompletableFuture<Void> ready;
+  private double fleetDirtyFraction;
+  private int fleetSampleAge = MAX_FLEET_SAMPLE_AGE;
+  private CompletableFuture<Void> flushAhead = CompletableFuture.completedFuture(null);
+  private boolean flushAheadOrdered;
+  private String targetVersion = "";
+  private String refusal = "";
+
+  /** Creates a handler that completes {@code ready} when a new server has its identity. */
+  CoordinatorHandler(
+      ServerState state, Address address, DrainController drain, CompletableFuture<Void> ready) {
+    this.state = state;
+    this.address = address;
+    this.drain = drain;
+    this.ready = ready;
+  }
+
+  @Override
+  public RegisterServerRequest newRegistration() {
+    return RegisterServerRequest.newBuilder()
+        .setName(state.settings.name())
+        .setClusterId(state.getIdentity().clusterId())
+        .setServerId(state.getIdentity().serverId())
+        .setAddress(address.toString())
+        .setHttpAddress(state.settings.httpAddress())
+        .setRack(state.settings.rack())
+        .setVersion(state.settings.version())
+        .setIncarnation(state.incarnation)
+        .setRecoveredIncarnation(state.store.getRecoveryResult().recoveredIncarnation())
+        .setMaxDiskFormat(BlockStore.DISK_FORMAT)
+        .build();
+  }
+
+  @Override
+  public CompletableFuture<Void> onRegistered(RegisterServerResponse response) {
+    ServerIdentity assigned = new ServerIdentity(response.getClusterId(), response.getServerId());
+    LOG.info("Registered as server {} of cluster {}", assigned.serverId(), assigned.clusterId());
+    if (assigned.equals(state.getIdentity())) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return state
+        .store
+        .assignIdentity(assigned)
+        .thenRunAsync(
+            () -> {
+              state.setIdentity(assigned);
+              ready.complete(null);
+            },
+            state.loop);
+  }
+
+  @Override
+  public HeartbeatRequest newHeartbeat(boolean withInventory) {
+    RepairService.Progress progress = state.getRepairProgress();
+    HeartbeatRequest.Builder request =
+        HeartbeatRequest.newBuilder()
+            .setServerId(state.getIdentity().serverId())
+            .setIncarnation(state.incarnation)
+            .setPhase(state.handlers.phase.get())
+            .setKnownMapVersion(progress.clusterMap().getVersion())
+            .setUnderReplicatedBytes(progress.pendingBytes())
+            .setLoad(state.computeStatus(true).toLoad())
+            .setFailure(drain.getFailure())
+            .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)
+            .setLossCount(state.storeEvents.getLossCount());
+    if (withInventory) {
+      request.setInventory(state.handlers.applications.takeInventory());
+    }
+    return request.build();
+  }
+
+  @Override
+  public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
+    state.storeEvents.markReported(request.getLossCount());
+    fleetDirtyFraction = response.getFleetDirtyFraction();
+    fleetSampleAge = 0;
+    ClusterMap map = ProtoConversions.decodeClusterMap(response.getMemberList());
+    if (map.getVersion() > state.getClusterMap().getVersion()) {
+      state.setClusterMap(map);
+    }
+    if (request.hasInventory()) {
+      state.handlers.applications.applyOrders(response);
+    }
+    if (response.getFlushAhead()) {
+      startFlushAhead();
+    }
+    flushAheadOrdered = response.getFlushAhead();
+    applyDrainOrder(response.getDrainOrder());
+  }
+
+  @Override
+  public void onRefused(RpcException failure) {
+    LOG.error("Stopping, because the cluster refuses this server: {}", failure.getMessage());
+    refusal = Failures.describe(failure);
+    drain.requestExit();
+  }
+
+  /** Gives the hot group detector one sample. Call it once a heartbeat interval. */
+  void sampleLoad() {
+    StorageStatistics statistics = state.store.getStatistics();
+    fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);
+    // Without a current figure the fleet counts as full, which splits nothing.
+    state.handlers.hotGroups.recordSample(
+        (double) statistics.dirtyBytes() / statistics.bufferCapacityBytes(),
+        fleetSampleAge < MAX_FLEET_SAMPLE_AGE ? fleetDirtyFraction : 1);
+  }
+
+  /** Returns how an exit at this moment would end. */
+  Termination getTermination() {
+    return new Termination(targetVersion, refusal);
+  }
+
+  private void startFlushAhead() {
+    StorageStatistics statistics = state.store.getStatistics();
+    long residueBytes =
+        flushAheadOrdered ? FLUSH_AHEAD_RESIDUE_SECONDS * statistics.diskBytesPerSecond() : 0;
+    if (flushAhead.isDone() && statistics.dirtyBytes() > residueBytes) {
+      flushAhead = state.store.flushAll();
+    }
+  }
+
+  private void applyDrainOrder(DrainOrder order) {
+    boolean ordered = order.getIncarnation() == state.incarnation;
+    if (ordered || !drain.isExitRequested()) {
+      targetVersion = ordered ? order.getTargetVersion() : "";
+    }
+    if (ordered && !order.getAwaitSignal()) {
+      drain.requestExit();
+    } else {
+      drain.setHold(ordered);
+    }
+  }
+}

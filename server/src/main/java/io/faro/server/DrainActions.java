@@ -1,0 +1,96 @@
+package io.faro.server;
+
+import io.faro.core.placement.ClusterMap;
+import io.faro.server.DrainController.State;
+import io.faro.server.repair.AccountedMapFile;
+import io.faro.server.repair.RepairService;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Performs the steps that a {@link DrainController} decides on. Confined to the control loop. */
+final class DrainActions implements DrainController.Actions {
+  // A stop waits this long for others. Each of them copes with being cut off.
+  private static final Duration ADMITTED_PUSH_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration LAST_HEARTBEAT_TIMEOUT = Duration.ofMillis(500);
+  private static final Duration MAP_SAVE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration ACCEPTED_READ_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ServerState state;
+  private final AccountedMapFile mapFile;
+  private final Supplier<CompletableFuture<Void>> heartbeatSender;
+  private final Runnable onExit;
+
+  DrainActions(
+      ServerState state,
+      AccountedMapFile mapFile,
+      Supplier<CompletableFuture<Void>> heartbeatSender,
+      Runnable onExit) {
+    this.state = state;
+    this.mapFile = mapFile;
+    this.heartbeatSender = heartbeatSender;
+    this.onExit = onExit;
+  }
+
+  @Override
+  public void onChanged(State drainState) {
+    state.setDrainState(drainState);
+    var unused = heartbeatSender.get();
+  }
+
+  @Override
+  public CompletableFuture<Void> flush() {
+    return limitWait(state.handlers.pushes.getIdleFuture(), ADMITTED_PUSH_TIMEOUT)
+        .thenCompose(ignored -> state.store.stop(state.incarnation));
+  }
+
+  @Override
+  public void setEvacuating(boolean evacuating) {
+    state.repair.setEvacuating(evacuating);
+  }
+
+  @Override
+  public boolean isEvacuated() {
+    RepairService.Progress progress = state.getRepairProgress();
+    return state.getIdentity().serverId() == 0
+        || (progress.leaving() && progress.pendingBytes() == 0);
+  }
+
+  @Override
+  public CompletableFuture<Void> resume() {
+    return state.store.resume();
+  }
+
+  @Override
+  public void exit() {
+    CompletableFuture<Void> answered =
+        limitWait(state.rpcServer.stopGracefully(), ACCEPTED_READ_TIMEOUT);
+    CompletableFuture<Void> saved = saveAccountedMap();
+    limitWait(heartbeatSender.get(), LAST_HEARTBEAT_TIMEOUT)
+        .thenCompose(ignored -> saved)
+        .thenCompose(ignored -> answered)
+        .thenCompose(ignored -> recordUnreportedLoss())
+        .whenCompleteAsync((ignored, failure) -> onExit.run(), state.loop);
+  }
+
+  /** Replaces the clean checkpoint, so that the next registration starts the repair. */
+  private CompletableFuture<Void> recordUnreportedLoss() {
+    return state.storeEvents.isEveryLossReported()
+        ? CompletableFuture.completedFuture(null)
+        : state.store.stop(0);
+  }
+
+  private CompletableFuture<Void> saveAccountedMap() {
+    RepairService.Progress progress = state.repair.getProgress();
+    ClusterMap map = progress.pendingBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap();
+    return limitWait(mapFile.save(state.incarnation, map), MAP_SAVE_TIMEOUT);
+  }
+
+  /** Returns a future that completes on the loop when {@code step} ends or its time is up. */
+  private CompletableFuture<Void> limitWait(CompletableFuture<Void> step, Duration timeout) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    state.loop.schedule(timeout, () -> ended.complete(null));
+    step.whenCompleteAsync((ignored, failure) -> ended.complete(null), state.loop);
+    return ended;
+  }
+}

@@ -1,0 +1,46 @@
+package io.faro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.core.config.Configuration;
+import io.faro.core.config.ConfigurationException;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ServerOptionsTest {
+  private final Map<String, String> entries =
+      new HashMap<>(Map.of("name", "a", "coordinators", "localhost:9700", "data-dirs", "data"));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "buffer-size | 1m | expected at least 16m",
+        "listen-address | 0.0.0.0:9400 | set 'advertised-address'",
+        "data-dirs | data,./data | distinct data directories",
+        "name | two words | expected 1 to 253 letters"
+      })
+  void rejectsAnInvalidValue(String key, String value, String expectedMessage) {
+    entries.put(key, value);
+
+    assertThatThrownBy(this::parseSettings)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void reportsAWildcardHttpAddressWithTheAdvertisedHost() {
+    entries.put("advertised-address", "node1:9400");
+    entries.put("http-address", "0.0.0.0:9401");
+
+    assertThat(parseSettings().httpAddress()).isEqualTo("node1:9401");
+  }
+
+  private ServerSettings parseSettings() {
+    return ServerOptions.toSettings(Configuration.parse(entries, ServerOptions.ALL));
+  }
+}

@@ -1,0 +1,105 @@
+package io.faro.server.flow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.server.flow.MemoryBudget.Reservation;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final int MIB = 1 << 20;
+  private static final Duration MAX_WAIT = Duration.ofSeconds(10);
+
+  private final ManualClock clock = new ManualClock();
+  private final MemoryBudget budget =
+      new MemoryBudget(clock, MemoryBudget.newFixedPool(256L * MIB), 8, MAX_WAIT);
+  private final Deque<Reservation> granted = new ArrayDeque<>();
+
+  @Test
+  void servesTenThousandWritersWithinTheCapacity() {
+    List<CompletableFuture<Reservation>> requests = new ArrayList<>();
+    for (int writer = 0; writer < 10_000; writer++) {
+      requests.add(request(writer % 50));
+    }
+
+    while (!granted.isEmpty()) {
+      assertThat(budget.getReservedBytes()).isLessThanOrEqualTo(256L * MIB);
+      granted.removeFirst().release();
+    }
+
+    assertThat(requests)
+        .allMatch(request -> request.isDone() && !request.isCompletedExceptionally());
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void greedyApplicationLeavesHeadroomAndConvergesToAnEqualShare() {
+    for (int writer = 0; writer < 10_000; writer++) {
+      request(1);
+    }
+    assertThat(granted.size()).isBetween(220, 230);
+    assertThat(request(2)).isCompleted();
+    for (int writer = 0; writer < 2_000; writer++) {
+      request(2);
+    }
+
+    for (int flushCount = 0; flushCount < 1_000; flushCount++) {
+      granted.removeFirst().release();
+    }
+
+    assertThat(granted.stream().filter(reservation -> reservation.covers(2, MIB)).count())
+        .isBetween(granted.size() / 2L - 2, granted.size() / 2L + 2);
+  }
+
+  @Test
+  void smallRequestDoesNotOvertakeAWaitingOneOfItsApplication() {
+    budget.tryReserve(1, 200L * MIB);
+    CompletableFuture<Reservation> large = budget.reserve(1, 100L * MIB, 0, () -> true);
+
+    assertThat(large).isNotDone();
+    assertThat(budget.tryReserve(1, 1)).isNull();
+  }
+
+  @Test
+  void failsAbandonedOverdueAndExcessRequests() {
+    budget.tryReserve(1, 256L * MIB);
+    CompletableFuture<Reservation> abandoned = budget.reserve(1, MIB, 0, () -> false);
+    CompletableFuture<Reservation> overdue = budget.reserve(1, MIB, 30 * MIB, () -> true);
+
+    assertThat(budget.reserve(1, MIB, 30 * MIB, () -> true)).isCompletedExceptionally();
+    assertThat(budget.reserve(2, MIB, MIB, () -> true)).isNotDone();
+    budget.expireWaiters();
+    assertThat(abandoned).isCompletedExceptionally();
+    assertThat(overdue).isNotDone();
+    clock.advance(MAX_WAIT);
+    budget.expireWaiters();
+    assertThat(overdue).isCompletedExceptionally();
+  }
+
+  @Test
+  void creditIsRedeemedOnceByItsSessionOrExpires() {
+    CreditTable credits = new CreditTable(clock, Duration.ofSeconds(2));
+    long usedId = credits.grant(10, budget.tryReserve(1, MIB));
+    long unusedId = credits.grant(10, budget.tryReserve(1, 2 * MIB));
+
+    assertThat(credits.redeem(11, usedId)).isNull();
+    assertThat(credits.redeem(10, usedId)).isNotNull();
+    assertThat(credits.redeem(10, usedId)).isNull();
+    assertThat(credits.releaseExpired()).isZero();
+    clock.advance(Duration.ofSeconds(2));
+    assertThat(credits.releaseExpired()).isOne();
+    assertThat(credits.redeem(10, unusedId)).isNull();
+    assertThat(budget.getReservedBytes()).isEqualTo(MIB);
+  }
+
+  private CompletableFuture<Reservation> request(long applicationId) {
+    CompletableFuture<Reservation> result = budget.reserve(applicationId, MIB, 0, () -> true);
+    result.thenAccept(granted::add);
+    return result;
+  }
+}

@@ -1,0 +1,103 @@
+package io.faro.server.repair;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.Member;
+import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.server.repair.RepairQueue.Pass;
+import io.faro.storage.StoredGroup;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RepairQueueTest {
+  private static final ClusterMap MAP = newMap();
+  private static final StoredGroup GROUP = newGroup(1);
+  private static final List<Member> ORDER = RepairQueue.computeOrder(GROUP, MAP);
+
+  private final RepairQueue queue = new RepairQueue(MAP);
+
+  @Test
+  void checksAGroupOnlyForALossOnAWatchedCandidate() {
+    int unwatchedId = ORDER.get(RepairPolicy.WATCHED_COUNT).serverId();
+    int watchedId = ORDER.get(RepairPolicy.WATCHED_COUNT - 1).serverId();
+
+    assertThat(queue.update(List.of(GROUP), newMap(unwatchedId), 1, false)).isEmpty();
+    assertThat(queue.update(List.of(GROUP), newMap(unwatchedId, watchedId), 1, false))
+        .containsExactly(GROUP);
+  }
+
+  @Test
+  void passThatOverlapsASecondLossIsRepeated() {
+    queue.update(List.of(GROUP), newMap(2), 1, false);
+    Pass firstPass = queue.startPass();
+    queue.update(List.of(GROUP), newMap(2, 3), 1, false);
+    assertThat(queue.startPass()).isNull();
+
+    queue.finishPass(firstPass);
+    assertThat(queue.getPendingBytes()).isEqualTo(GROUP.storedBytes());
+    queue.finishPass(queue.startPass());
+    assertThat(queue.getPendingBytes()).isZero();
+  }
+
+  @Test
+  void leavingServerCopiesWhatWasAppendedDuringAPass() {
+    queue.update(List.of(GROUP), MAP, 1, true);
+    Pass firstPass = queue.startPass();
+    queue.update(List.of(newGroup(2)), MAP, 1, true);
+
+    queue.finishPass(firstPass);
+
+    assertThat(queue.startPass().group().version()).isEqualTo(2);
+  }
+
+  @Test
+  void unwatchedHolderNeedsTwoCopiesOnWatchedCandidates() {
+    Member self = ORDER.get(50);
+
+    queue.update(List.of(GROUP), MAP, self.serverId(), false);
+    Goal goal = RepairPolicy.computeGoal(ORDER, self, Durability.REPLICATED, false);
+
+    assertThat(queue.getPendingBytes()).isPositive();
+    assertThat(goal).isEqualTo(new Goal(ORDER.subList(0, RepairPolicy.TARGET_COUNT), 2, false));
+  }
+
+  @Test
+  void secondCopyIsNeverInTheHoldersDomain() {
+    Member self = new Member(1, new Address("a", 1), 0, Member.Status.ACTIVE, 0);
+    Member sameDomain = new Member(2, new Address("b", 1), 0, Member.Status.ACTIVE, 0);
+    Member otherDomain = new Member(3, new Address("c", 1), 1, Member.Status.ACTIVE, 0);
+
+    Goal goal =
+        RepairPolicy.computeGoal(
+            List.of(self, sameDomain, otherDomain), self, Durability.REPLICATED, false);
+
+    assertThat(goal).isEqualTo(new Goal(List.of(otherDomain), 1, false));
+  }
+
+  private static StoredGroup newGroup(long version) {
+    GroupPlacement placement =
+        new GroupPlacement(0, 0, 4, 0, 0, List.of(1, 2, 3), Durability.REPLICATED);
+    return new StoredGroup(7, placement, 1000, false, version);
+  }
+
+  /** Returns 100 servers in 20 domains, of which {@code crashedIds} have lost blocks. */
+  private static ClusterMap newMap(Integer... crashedIds) {
+    return new ClusterMap(
+        1 + crashedIds.length,
+        IntStream.rangeClosed(1, 100)
+            .mapToObj(
+                id ->
+                    new Member(
+                        id,
+                        new Address("server", id),
+                        id % 20,
+                        Member.Status.ACTIVE,
+                        List.of(crashedIds).contains(id) ? 1 : 0))
+            .toList());
+  }
+}
