@@ -183,17 +183,13 @@ final class BatchWriter {
       List<Long> runOffsets = new ArrayList<>();
       for (int index = 0; index < descriptors.size(); index++) {
         PinnedRun pin = batch.runs.get(index);
-        RunMemory memory = pin.memory();
+
         runOffsets.add(writer.getOffset());
-        if (memory != null) {
-          writer.appendBuffered(descriptors.get(index), memory);
-        } else {
-          writer.appendStored(
-              descriptors.get(index),
-              pin,
-              sources,
-              () -> Damage.markUnreadable(context, pin, "it could not be copied"));
-        }
+        writer.appendRun(
+            descriptors.get(index),
+            pin,
+            sources,
+            () -> Damage.markUnreadable(context, pin, "it could not be copied"));
       }
       writer.sync();
       if (batch.startOffset == 0) {

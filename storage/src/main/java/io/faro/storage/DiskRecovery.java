@@ -124,17 +124,12 @@ final class DiskRecovery {
     if (result.corrupt()) {
       problems.add(segment.file + " has a corrupt record");
     }
-    boolean unsynced = false;
-    for (StoredRun run : result.runs()) {
-      if (run.offset() < result.durableOffset()) {
-        runs.add(new FoundRun(segment, run, false));
-      } else {
-        verifyTailRun(segment, run);
-        unsynced = true;
-      }
+    result.runs().forEach(run -> runs.add(new FoundRun(segment, run, false)));
+    for (StoredRun run : result.suspectRuns()) {
+      verifyRun(segment, run);
     }
     // After a process crash the tail may be only in the page cache, and it is trusted from now on.
-    if (unsynced) {
+    if (!result.suspectRuns().isEmpty()) {
       try (OpenFile writable = disk.io.open(segment.file, Mode.WRITE)) {
         writable.sync();
       }
@@ -142,7 +137,7 @@ final class DiskRecovery {
   }
 
   /** Keeps a possibly torn run's intact blocks, so that repair sees exactly which are absent. */
-  private void verifyTailRun(Segment segment, StoredRun stored) throws IOException {
+  private void verifyRun(Segment segment, StoredRun stored) throws IOException {
     RunDescriptor descriptor = stored.descriptor();
     ShuffleKey key = new ShuffleKey(descriptor.applicationId(), descriptor.placement().shuffleId());
     Group group = new Group(new Shuffle(new Application(), key), descriptor.placement());

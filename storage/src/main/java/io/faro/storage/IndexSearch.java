@@ -130,11 +130,11 @@ final class IndexSearch {
 
   /** Lets a map-range read skip the chunks that lie within one large partition. */
   private boolean mayHaveAttempts(int index, BlockFilter filter) {
-    return index + 1 == directory.getChunkCount()
-        || directory.getFirstPartition(index) != directory.getFirstPartition(index + 1)
-        || filter
-            .getAttempts()
-            .intersects(directory.getFirstAttemptId(index), directory.getFirstAttemptId(index + 1));
+    boolean last = index + 1 == directory.getChunkCount();
+    int endPartition = last ? run.summary.maxPartition() : directory.getFirstPartition(index + 1);
+    long endAttemptId = last ? run.summary.maxAttemptId() : directory.getFirstAttemptId(index + 1);
+    return directory.getFirstPartition(index) != endPartition
+        || filter.getAttempts().intersects(directory.getFirstAttemptId(index), endAttemptId);
   }
 
   private void advance() throws IOException {

@@ -41,9 +41,21 @@ final class SegmentWriter {
     return stagingOffset + stagedBytes;
   }
 
-  /** Appends a run from the buffer, with its blocks in index order. */
-  void appendBuffered(RunDescriptor run, RunMemory memory) throws IOException {
-    appendHeader(new RecordHeader(startOffset, run));
+  /** Appends a run's record. {@code onReadFailure} runs if its old segment cannot be read. */
+  void appendRun(RunDescriptor run, PinnedRun source, SegmentFiles files, Runnable onReadFailure)
+      throws IOException {
+    appendHeader(new RecordHeader(startOffset, run, !source.run().corruptEntries.isEmpty()));
+    RunMemory memory = source.memory();
+    if (memory != null) {
+      appendBuffered(run, memory);
+    } else {
+      appendStored(run, source, files, onReadFailure);
+    }
+    pad(RecordHeader.ALIGNMENT);
+  }
+
+  /** Gathers the blocks in index order. */
+  private void appendBuffered(RunDescriptor run, RunMemory memory) throws IOException {
     ByteSource pages = memory.bytes::read;
     append(pages, run.summary().dataBytes(), run.indexBytes());
     for (int entry = 0; entry < run.summary().blockCount(); entry++) {
@@ -57,13 +69,12 @@ final class SegmentWriter {
         append(pages, offset, length);
       }
     }
-    pad(RecordHeader.ALIGNMENT);
   }
 
-  /** Appends a run from another segment. Its index and blocks keep their checksums. */
-  void appendStored(RunDescriptor run, PinnedRun source, SegmentFiles files, Runnable onReadFailure)
+  /** The index and the blocks are copied unverified, and keep their checksums. */
+  private void appendStored(
+      RunDescriptor run, PinnedRun source, SegmentFiles files, Runnable onReadFailure)
       throws IOException {
-    appendHeader(new RecordHeader(startOffset, run));
     Segment segment = requireNonNull(source.segment());
     append(
         (offset, destination, destinationOffset, length) -> {
@@ -79,7 +90,6 @@ final class SegmentWriter {
         },
         RecordHeader.BYTES,
         run.indexBytes() + run.summary().dataBytes());
-    pad(RecordHeader.ALIGNMENT);
   }
 
   void sync() throws IOException {
@@ -89,7 +99,7 @@ final class SegmentWriter {
 
   /** Records that the batch is synced, so that recovery need not read its blocks. */
   void appendCommitRecord() throws IOException {
-    appendHeader(new RecordHeader(getOffset(), null));
+    appendHeader(new RecordHeader(getOffset(), null, false));
     finishWrite();
   }
 

@@ -10,14 +10,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param durableOffset the segment's runs before this offset were synced before this was written
  * @param run null in a commit record, which only carries {@code durableOffset}
+ * @param damaged the run was copied with blocks that were known to be corrupt
  */
-public record RecordHeader(long durableOffset, @Nullable RunDescriptor run) {
+public record RecordHeader(long durableOffset, @Nullable RunDescriptor run, boolean damaged) {
   public static final int BYTES = Formats.PREFIX_BYTES + Long.BYTES + 1 + RunDescriptor.BYTES;
 
   /** Records start at multiples of this. */
   public static final int ALIGNMENT = 8;
 
   static final int MAGIC = 0xFA20_5243;
+
+  private static final int RUN_FLAG = 1;
+  private static final int DAMAGED_FLAG = 2;
 
   /** Returns the length of a run's record: header, index, blocks and padding. */
   public static int getRecordBytes(int indexBytes, int dataBytes) {
@@ -26,7 +30,8 @@ public record RecordHeader(long durableOffset, @Nullable RunDescriptor run) {
 
   public ByteBuffer encode(long segmentId, long offset) {
     ByteBuffer buffer = Formats.allocate(MAGIC, BYTES - Formats.PREFIX_BYTES);
-    Formats.putBoolean(buffer.putLong(durableOffset), run != null);
+    buffer.putLong(durableOffset);
+    buffer.put((byte) ((run != null ? RUN_FLAG : 0) | (damaged ? DAMAGED_FLAG : 0)));
     if (run != null) {
       run.encode(buffer);
     }
@@ -39,8 +44,12 @@ public record RecordHeader(long durableOffset, @Nullable RunDescriptor run) {
         buffer,
         MAGIC,
         getSalt(segmentId, offset),
-        body ->
-            new RecordHeader(body.getLong(), body.get() != 0 ? RunDescriptor.decode(body) : null));
+        body -> {
+          long durableOffset = body.getLong();
+          byte flags = body.get();
+          RunDescriptor run = (flags & RUN_FLAG) != 0 ? RunDescriptor.decode(body) : null;
+          return new RecordHeader(durableOffset, run, (flags & DAMAGED_FLAG) != 0);
+        });
   }
 
   private static int getSalt(long segmentId, long offset) {

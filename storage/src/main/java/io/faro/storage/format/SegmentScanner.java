@@ -17,10 +17,10 @@ public final class SegmentScanner {
   /**
    * What a scan found.
    *
-   * @param durableOffset runs at or after this offset may be torn
-   * @param corrupt nonzero bytes before {@code durableOffset} belong to no record
+   * @param suspectRuns the runs that may be torn or were damaged, and are not in {@code runs}
+   * @param corrupt nonzero bytes in the synced part belong to no record
    */
-  public record Result(List<StoredRun> runs, long durableOffset, boolean corrupt) {}
+  public record Result(List<StoredRun> runs, List<StoredRun> suspectRuns, boolean corrupt) {}
 
   private SegmentScanner() {}
 
@@ -28,6 +28,7 @@ public final class SegmentScanner {
   public static Result scan(OpenFile file, long segmentId, long startOffset, long endOffset)
       throws IOException {
     List<StoredRun> runs = new ArrayList<>();
+    List<StoredRun> suspectRuns = new ArrayList<>();
     ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
     long windowOffset = 0;
     long durableOffset = startOffset;
@@ -49,7 +50,7 @@ public final class SegmentScanner {
           durableOffset = Math.max(durableOffset, header.durableOffset());
           valid = offset + byteCount <= endOffset;
           if (valid && run != null) {
-            runs.add(new StoredRun(offset, run, new BitSet(0)));
+            (header.damaged() ? suspectRuns : runs).add(new StoredRun(offset, run, new BitSet(0)));
           }
         } catch (CorruptDataException e) {
           valid = false;
@@ -60,6 +61,9 @@ public final class SegmentScanner {
       }
       offset += byteCount;
     }
-    return new Result(runs, durableOffset, firstInvalidOffset < durableOffset);
+    while (!runs.isEmpty() && runs.get(runs.size() - 1).offset() >= durableOffset) {
+      suspectRuns.add(runs.remove(runs.size() - 1));
+    }
+    return new Result(runs, suspectRuns, firstInvalidOffset < durableOffset);
   }
 }

@@ -1,0 +1,118 @@
+package io.faro.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.storage.DiskStatus.State;
+import io.faro.storage.FaultyFileAccess.Fault;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class DiskFailureTest extends StoreFixture {
+  @ParameterizedTest
+  @CsvSource({
+    "FULL,FULL",
+    "WRITES_FAIL,FAILED",
+    "ALL_FAILS,FAILED",
+    "HUNG,HUNG",
+    "FLUSH_BLOCKED,HUNG"
+  })
+  void movesAFlushToTheOtherDisk(Fault fault, State expectedState) {
+    diskTimeout = Duration.ofSeconds(1);
+    open();
+    files.setFault(firstDisk, fault);
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 200);
+    store.flushAll().join();
+    waitUntil(() -> getState(firstDisk) == expectedState);
+    assertBlocks(readAll(SHUFFLE), expected);
+
+    files.clearFaults();
+    waitUntil(() -> getState(firstDisk) == State.HEALTHY);
+    restart();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FULL", "WRITES_FAIL", "HUNG"})
+  void keepsAcknowledgedBlocksWhileNoDiskIsWritable(Fault fault) {
+    diskTimeout = Duration.ofSeconds(1);
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 3);
+    directories.forEach(directory -> files.setFault(directory, fault));
+
+    assertThatThrownBy(() -> store.stop(5).join())
+        .hasMessageContaining("no disk can take the flush");
+    assertThat(store.getStatistics().writable()).isFalse();
+    assertThatThrownBy(() -> store.verifyDisks().join()).hasCauseInstanceOf(StorageException.class);
+    assertBlocks(readAll(SHUFFLE), expected);
+
+    files.clearFaults();
+    waitUntil(() -> store.getStatistics().dirtyBytes() == 0);
+    waitUntil(() -> store.listDisks().stream().allMatch(disk -> disk.state() == State.HEALTHY));
+    restart();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void refusesReservationsWhileTheDisksAreFull() {
+    open();
+    directories.forEach(directory -> files.setFault(directory, Fault.FULL));
+    waitUntil(() -> store.getAvailableBytes() == 0);
+
+    assertThat(store.tryReserve(1)).isFalse();
+    files.clearFaults();
+    waitUntil(() -> store.tryReserve(1));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ALL_FAILS", "HUNG"})
+  void omitsAndReportsTheBlocksOfAnUnreadableDiskUntilItReturns(Fault fault) {
+    diskTimeout = Duration.ofSeconds(1);
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 100);
+    restart();
+    assertBlocks(readAll(SHUFFLE), expected);
+    files.setFault(firstDisk, fault);
+    List<Block> remaining = readAll(SHUFFLE);
+
+    assertThat(remaining).hasSize((int) store.listDisks().get(1).storedBytes() / 224);
+    assertThat(locate(SHUFFLE).entries().size()).isEqualTo(remaining.size());
+    waitUntil(() -> !lossReports.isEmpty());
+
+    files.clearFaults();
+    waitUntil(() -> getState(firstDisk) == State.HEALTHY);
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void evacuatesADiskThatBecameReadOnly() {
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 100);
+    restart();
+    files.setFault(firstDisk, Fault.WRITES_FAIL);
+    assertThatThrownBy(() -> store.verifyDisks().join()).hasMessageContaining(firstDisk.toString());
+    waitUntil(() -> store.listDisks().get(0).storedBytes() == 0);
+    files.setFault(firstDisk, Fault.ALL_FAILS);
+
+    restart();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void reportsSegmentsThatDisappear() throws IOException {
+    open();
+    appendAttempts(SHUFFLE, 0, 100);
+    restart();
+    erase(firstDisk);
+    erase(secondDisk);
+
+    assertThat(readAll(SHUFFLE)).isEmpty();
+    assertThat(lossReports).isNotEmpty();
+    assertThatThrownBy(() -> store.verifyDisks().join()).hasMessageContaining("identity file");
+  }
+}

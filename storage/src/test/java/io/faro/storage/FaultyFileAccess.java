@@ -1,0 +1,143 @@
+package io.faro.storage;
+
+import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.LocalFileAccess;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Local files with faults that a test sets for each directory. */
+final class FaultyFileAccess implements FileAccess {
+  enum Fault {
+    NONE,
+    FULL,
+    WRITES_FAIL,
+    ALL_FAILS,
+    HUNG,
+    /** Only the writes to segments block. */
+    FLUSH_BLOCKED
+  }
+
+  final AtomicLong readBytes = new AtomicLong();
+  final AtomicInteger segmentSyncCount = new AtomicInteger();
+  final AtomicInteger blockedCount = new AtomicInteger();
+
+  private record State(Fault fault, CompletableFuture<Void> ended) {}
+
+  private final FileAccess delegate = new LocalFileAccess(true);
+  private final Map<Path, State> states = new ConcurrentHashMap<>();
+
+  void setFault(Path directory, Fault fault) {
+    State previous = states.put(directory, new State(fault, new CompletableFuture<>()));
+    if (previous != null) {
+      previous.ended.complete(null);
+    }
+  }
+
+  void clearFaults() {
+    states.keySet().forEach(directory -> setFault(directory, Fault.NONE));
+  }
+
+  @Override
+  public OpenFile open(Path path, Mode mode) throws IOException {
+    Path directory = path.getParent();
+    check(directory, mode == Mode.WRITE || mode == Mode.BULK_WRITE);
+    OpenFile file = delegate.open(path, mode);
+    return new OpenFile() {
+      @Override
+      public void read(ByteBuffer destination, long position) throws IOException {
+        check(directory, false);
+        readBytes.addAndGet(destination.remaining());
+        file.read(destination, position);
+      }
+
+      @Override
+      public void write(ByteBuffer source, long position) throws IOException {
+        if (mode == Mode.BULK_WRITE) {
+          blockDuring(directory, Fault.FLUSH_BLOCKED);
+        }
+        if (check(directory, true) == Fault.FULL) {
+          throw new IOException("No space left on device");
+        }
+        file.write(source, position);
+      }
+
+      @Override
+      public void sync() throws IOException {
+        // Durability is tested on simulated disks, and a real sync would only slow these tests.
+        check(directory, true);
+        segmentSyncCount.addAndGet(mode == Mode.BULK_WRITE ? 1 : 0);
+      }
+
+      @Override
+      public long getSize() throws IOException {
+        return file.getSize();
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
+  @Override
+  public List<String> list(Path directory) throws IOException {
+    check(directory, false);
+    return delegate.list(directory);
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    check(source.getParent(), true);
+    delegate.rename(source, target);
+  }
+
+  @Override
+  public void delete(Path file) throws IOException {
+    check(file.getParent(), true);
+    delegate.delete(file);
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    check(directory, true);
+  }
+
+  @Override
+  public Space getSpace(Path directory) throws IOException {
+    return new Space(1L << 34, check(directory, false) == Fault.FULL ? 0 : 1L << 33);
+  }
+
+  @Override
+  public Closeable lockDirectory(Path directory) throws IOException {
+    check(directory, false);
+    return delegate.lockDirectory(directory);
+  }
+
+  private Fault check(Path directory, boolean writing) throws IOException {
+    Fault fault = blockDuring(directory, Fault.HUNG);
+    if (fault == Fault.ALL_FAILS || (writing && fault == Fault.WRITES_FAIL)) {
+      throw new IOException("Input/output error");
+    }
+    return fault;
+  }
+
+  private Fault blockDuring(Path directory, Fault blockingFault) {
+    State state = states.get(directory);
+    while (state != null && state.fault == blockingFault) {
+      blockedCount.incrementAndGet();
+      state.ended.join();
+      blockedCount.decrementAndGet();
+      state = states.get(directory);
+    }
+    return state == null ? Fault.NONE : state.fault;
+  }
+}
