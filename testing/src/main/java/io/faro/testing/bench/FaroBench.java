@@ -1,10 +1,16 @@
 package io.faro.testing.bench;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import io.faro.cli.config.Logging;
+import io.faro.cli.supervisor.Supervisor;
 import io.faro.core.Address;
 import io.faro.core.config.Values;
 import io.faro.testing.bench.upgrade.MergeCommand;
 import io.faro.testing.bench.upgrade.UpgradeScenario;
+import io.faro.testing.harness.ThrottledServerCommand;
 import java.time.Duration;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -28,12 +34,15 @@ import picocli.CommandLine.Command;
       ThroughputScenario.class,
       HotPartitionScenario.class,
       RecoveryScenario.class,
+      ThrottledServerCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class FaroBench {
   private FaroBench() {}
 
   public static void main(String[] arguments) {
+    Logging.configure(Level.INFO);
+    ((Logger) LoggerFactory.getLogger(Supervisor.class)).setLevel(Level.WARN);
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -38,7 +38,7 @@ public final class ThroughputScenario extends Scenario {
   private enum Shape {
     LARGE(5_000_000_000L, 200, 1, 3),
     TINY(1_000_000_000L, 2000, 3, 5),
-    SMALL(10_000_000L, 10, 1, 1);
+    SMALL(10_000_000L, 10, 3, 3);
 
     final long byteCount;
     final int taskCount;

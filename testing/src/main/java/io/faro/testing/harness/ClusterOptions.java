@@ -129,6 +129,10 @@ public final class ClusterOptions {
       spec.versionsDirectory(versionsDirectory);
     }
 
+    if (getDiskBandwidth() > 0) {
+      spec.serverMainClass(ThrottledServerMain.class);
+      spec.serverJvmOptions(ThrottledServerMain.createJvmOption(getDiskBandwidth()));
+    }
     spec.serverJvmOptions(serverJvmOptions.toArray(String[]::new));
   }
 }
