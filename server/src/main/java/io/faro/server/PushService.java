@@ -303,13 +303,13 @@ final class PushService {
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
         repair.recordAppend(slice, singleCopy);
-        if (hotGroups.recordSlice(
-            applicationId, slice.placement(), slice.byteCount(), outcome.groupBytes())) {
+        int splitLevel =
+            hotGroups.recordSlice(
+                applicationId, slice.placement(), slice.byteCount(), outcome.groupBytes());
+        if (splitLevel > slice.placement().splitLevel()) {
           counters.add(Counter.HOT_GROUP_SIGNALS, 1);
           response.addHotGroups(
-              HotGroup.newBuilder()
-                  .setSliceIndex(index)
-                  .setSplitLevel(slice.placement().splitLevel() + 1));
+              HotGroup.newBuilder().setSliceIndex(index).setSplitLevel(splitLevel));
         }
       }
       counters.add(Counter.SINGLE_COPY_PUSHES, hasSingleCopy ? 1 : 0);

@@ -47,7 +47,8 @@ final class RequestHandlers {
     this.store = store;
     this.incarnation = incarnation;
     this.applications = new ApplicationTable(store);
-    this.hotGroups = new HotGroupDetector(settings.hotGroupBytes());
+    this.hotGroups =
+        new HotGroupDetector(settings.storage().bufferBytes(), settings.hotGroupBytes());
     this.pushes =
         new PushService(
             platform, store, phase, applications, hotGroups, repair, forwarder, counters);

@@ -11,6 +11,8 @@ import java.util.List;
 
 /** The candidates of one placement in the current cluster map. Confined to the client's loop. */
 public final class CandidateList {
+  private static final int MAX_LISTS_PER_SERVER = 5;
+
   private final ServerTable table;
   private final GroupPlacement placement;
   private final Placement message;
@@ -68,15 +70,16 @@ public final class CandidateList {
   }
 
   /**
-   * Raises the split level, as far as it has at most one list per server. Returns whether it rose.
+   * Raises the split level, as far as more lists still balance the load better. Returns whether it
+   * rose.
    */
   public boolean raiseSplitLevel(int level) {
-    if (level <= splitLevel
-        || level > GroupPlacement.MAX_SPLIT_LEVEL
-        || GroupPlacement.getSlotCount(level) > size()) {
-      return false;
+    int previousLevel = splitLevel;
+    while (splitLevel < Math.min(level, GroupPlacement.MAX_SPLIT_LEVEL)
+        && size() > GroupPlacement.PRIMARY_CANDIDATE_COUNT
+        && GroupPlacement.getSlotCount(splitLevel + 1) <= MAX_LISTS_PER_SERVER * size()) {
+      splitLevel++;
     }
-    splitLevel = level;
-    return true;
+    return splitLevel > previousLevel;
   }
 }

@@ -1,26 +1,32 @@
 package io.faro.server.flow;
 
+import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Decides which groups writers should move to the next split level. Thread-safe.
+ * Decides which groups writers should move to a higher split level. Thread-safe.
  *
- * <p>A group is split when it is too large for one server, or when it is among the busiest of a
- * server that stays much fuller than the fleet. Fullness is relative, so an overload of the whole
- * fleet splits nothing. See journal/hot-group-splits.md.
+ * <p>A group is split when it is far larger than the other groups of its shuffle, when it is too
+ * large for one server, or when it is among the busiest of a server that stays much fuller than the
+ * fleet. Neither uniform load nor an overload of the whole fleet meets the first or the last
+ * condition. See journal/hot-group-splits.md.
  */
 public final class HotGroupDetector {
+  /** A skewed group has this many times the bytes of each other group of its shuffle. */
+  private static final int MIN_SKEW_RATIO = 4;
+
+  private static final int MIN_SIBLING_COUNT = 2;
+
   /** Below this dirty fraction the buffer absorbs the load, and no writer waits. */
-  private static final double MIN_DIRTY_FRACTION = 0.6;
+  private static final double MIN_DIRTY_FRACTION = 0.75;
 
-  /** The first split costs readers their locality, so it needs a clear imbalance. */
-  private static final double FIRST_SPLIT_EXCESS = 0.35;
-
-  private static final double LATER_SPLIT_EXCESS = 0.1;
+  /** Write-behind alone leaves up to half of a buffer dirty. */
+  private static final double MIN_EXCESS_OVER_FLEET = 0.35;
 
   /** The fleet's figure lags this server's by up to two heartbeats. */
   private static final int MIN_CONSECUTIVE_SAMPLES = 3;
@@ -29,87 +35,129 @@ public final class HotGroupDetector {
   private static final int MAX_IDLE_SAMPLES_AFTER_SPLIT = 600;
   private static final int MAX_GROUPS = 100_000;
 
-  private record Key(long applicationId, GroupPlacement placement) {}
-
   private static final class Traffic {
     final int splitLevel;
+    int targetLevel;
+    long storedBytes;
     long recentBytes;
     int idleSampleCount;
-    boolean split;
 
     Traffic(int splitLevel) {
       this.splitLevel = splitLevel;
+      this.targetLevel = splitLevel;
+    }
+
+    boolean isSplit() {
+      return targetLevel > splitLevel;
+    }
+
+    void raiseLevel(int levelCount) {
+      targetLevel = Math.min(GroupPlacement.MAX_SPLIT_LEVEL, splitLevel + levelCount);
     }
   }
 
+  private final long minSkewedBytes;
   private final long maxGroupBytes;
-  private final Map<Key, Traffic> trafficByGroup = new LinkedHashMap<>();
-  private int firstSplitSampleCount;
-  private int laterSplitSampleCount;
+  private final Map<ShuffleKey, Map<GroupPlacement, Traffic>> groupsByShuffle =
+      new LinkedHashMap<>();
+  private int groupCount;
+  private int overloadedSampleCount;
 
-  public HotGroupDetector(long maxGroupBytes) {
+  public HotGroupDetector(long bufferBytes, long maxGroupBytes) {
+    this.minSkewedBytes = bufferBytes / 8;
     this.maxGroupBytes = maxGroupBytes;
   }
 
   /**
-   * Records a stored slice, and returns whether its writer should use the next split level.
+   * Records a stored slice, and returns the split level for the later blocks of its group.
    *
    * @param groupBytes the bytes of the group on this server
    */
-  public synchronized boolean recordSlice(
+  public synchronized int recordSlice(
       long applicationId, GroupPlacement placement, int byteCount, long groupBytes) {
-    if (placement.splitLevel() == GroupPlacement.MAX_SPLIT_LEVEL) {
-      return false;
+    if (groupCount >= MAX_GROUPS) {
+      groupsByShuffle.clear();
+      groupCount = 0;
     }
-    if (trafficByGroup.size() >= MAX_GROUPS) {
-      trafficByGroup.remove(trafficByGroup.keySet().iterator().next());
+    Map<GroupPlacement, Traffic> groups =
+        groupsByShuffle.computeIfAbsent(
+            new ShuffleKey(applicationId, placement.shuffleId()), key -> new LinkedHashMap<>());
+    Traffic traffic = groups.get(placement);
+    if (traffic == null) {
+      traffic = new Traffic(placement.splitLevel());
+      groups.put(placement, traffic);
+      groupCount++;
     }
-    Traffic traffic =
-        trafficByGroup.computeIfAbsent(
-            new Key(applicationId, placement), key -> new Traffic(placement.splitLevel()));
+    traffic.storedBytes = groupBytes;
     traffic.recentBytes += byteCount;
     traffic.idleSampleCount = 0;
-    return traffic.split || groupBytes >= maxGroupBytes;
+    if (!traffic.isSplit() && groupBytes >= maxGroupBytes) {
+      traffic.raiseLevel(1);
+    } else if (!traffic.isSplit() && groupBytes >= minSkewedBytes) {
+      splitIfSkewed(traffic, groups.values());
+    }
+    return traffic.targetLevel;
   }
 
   /** Takes one sample of the dirty fractions of the buffers. Call it once a heartbeat interval. */
   public synchronized void recordSample(double ownFraction, double fleetFraction) {
-    boolean full = ownFraction >= MIN_DIRTY_FRACTION;
-    firstSplitSampleCount =
-        full && ownFraction >= fleetFraction + FIRST_SPLIT_EXCESS ? firstSplitSampleCount + 1 : 0;
-    laterSplitSampleCount =
-        full && ownFraction >= fleetFraction + LATER_SPLIT_EXCESS ? laterSplitSampleCount + 1 : 0;
-    if (firstSplitSampleCount >= MIN_CONSECUTIVE_SAMPLES) {
-      splitBusiestGroups(0);
-      firstSplitSampleCount = 0;
-    } else if (laterSplitSampleCount >= MIN_CONSECUTIVE_SAMPLES) {
-      splitBusiestGroups(1);
+    boolean overloaded =
+        ownFraction >= Math.max(MIN_DIRTY_FRACTION, fleetFraction + MIN_EXCESS_OVER_FLEET);
+    overloadedSampleCount = overloaded ? overloadedSampleCount + 1 : 0;
+    if (overloadedSampleCount >= MIN_CONSECUTIVE_SAMPLES) {
+      overloadedSampleCount = 0;
+      splitBusiestGroups();
     }
-    trafficByGroup.values().forEach(traffic -> traffic.recentBytes /= 2);
-    trafficByGroup
-        .values()
-        .removeIf(
-            traffic ->
-                ++traffic.idleSampleCount
-                    > (traffic.split ? MAX_IDLE_SAMPLES_AFTER_SPLIT : MAX_IDLE_SAMPLES));
+    groupCount = 0;
+    for (Map<GroupPlacement, Traffic> groups : groupsByShuffle.values()) {
+      groups.values().removeIf(HotGroupDetector::ageAndCheckExpiry);
+      groupCount += groups.size();
+    }
+    groupsByShuffle.values().removeIf(Map::isEmpty);
   }
 
   /**
-   * Splits the groups of at least {@code minLevel} that carry the busiest half of the traffic.
-   * Groups that were split count toward that half, so that their last pushes cause no more splits.
+   * Goes straight to a level whose lists each get at most a third of a sibling's bytes. Lists fall
+   * on servers at random, so larger ones would overload the servers that get several.
    */
-  private void splitBusiestGroups(int minLevel) {
+  private static void splitIfSkewed(Traffic traffic, Collection<Traffic> groups) {
+    long siblingBytes = 1;
+    int siblingCount = 0;
+    for (Traffic other : groups) {
+      if (other != traffic && other.splitLevel == 0 && !other.isSplit()) {
+        siblingBytes = Math.max(siblingBytes, other.storedBytes);
+        siblingCount++;
+      }
+    }
+    long ratio = traffic.storedBytes / siblingBytes;
+    if (traffic.splitLevel == 0 && siblingCount >= MIN_SIBLING_COUNT && ratio >= MIN_SKEW_RATIO) {
+      traffic.raiseLevel(1 + (int) Math.ceil(Math.log((double) ratio) / Math.log(3)));
+    }
+  }
+
+  /**
+   * Splits the groups that carry the busiest half of the traffic. Groups that were split count
+   * toward that half, so that their last pushes cause no more splits.
+   */
+  private void splitBusiestGroups() {
     List<Traffic> busiestFirst =
-        trafficByGroup.values().stream()
+        groupsByShuffle.values().stream()
+            .flatMap(groups -> groups.values().stream())
             .sorted(Comparator.comparingLong(traffic -> -traffic.recentBytes))
             .toList();
     long excessBytes = busiestFirst.stream().mapToLong(traffic -> traffic.recentBytes).sum() / 2;
-    for (Traffic traffic : busiestFirst) {
-      if (excessBytes <= 0) {
-        return;
+    for (int index = 0; excessBytes > 0; index++) {
+      Traffic traffic = busiestFirst.get(index);
+      if (!traffic.isSplit()) {
+        traffic.raiseLevel(1);
       }
-      traffic.split |= traffic.splitLevel >= minLevel;
       excessBytes -= traffic.recentBytes;
     }
+  }
+
+  private static boolean ageAndCheckExpiry(Traffic traffic) {
+    traffic.recentBytes /= 2;
+    return ++traffic.idleSampleCount
+        > (traffic.isSplit() ? MAX_IDLE_SAMPLES_AFTER_SPLIT : MAX_IDLE_SAMPLES);
   }
 }
