@@ -1,0 +1,227 @@
+package io.faro.testing.simulation;
+
+import com.google.protobuf.ByteString;
+import io.faro.core.Address;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockFormat;
+import io.faro.core.block.BlockIndex;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.ClusterMapResponse;
+import io.faro.transport.proto.CorruptionReport;
+import io.faro.transport.proto.CreditResponse;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.FetchRequest;
+import io.faro.transport.proto.FetchResponse;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.proto.LocateResponse;
+import io.faro.transport.proto.PhaseNotice;
+import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushResponse;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.PayloadReceiver;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.RpcServer;
+import io.faro.transport.rpc.RpcService;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/** A server for client tests that keeps blocks in a list, and whose answers a test controls. */
+final class ScriptedServer {
+  private static final int BLOCKS_PER_PAGE = 50;
+
+  final int serverId;
+  final List<ByteBuffer> blocks = new ArrayList<>();
+  final List<PushRequest> pushes = new ArrayList<>();
+  final List<CorruptionReport> corruptionReports = new ArrayList<>();
+  final List<Runnable> heldAnswers = new ArrayList<>();
+
+  Function<PushRequest, PushResponse> pushHandler = request -> PushResponse.getDefaultInstance();
+  Predicate<ByteBuffer> isOmittedFromFetch = block -> false;
+  UnaryOperator<LocateResponse> locateRewriter = response -> response;
+  boolean holdsAcknowledgements;
+  boolean holdsCredits;
+  boolean holdsReads;
+  int locateCount;
+  String host;
+
+  private final ClientTestBase cluster;
+  private SimulatedProcess process;
+  private RpcServer rpcServer;
+  private ServerPhase phase;
+
+  ScriptedServer(ClientTestBase cluster, int serverId) {
+    this.cluster = cluster;
+    this.serverId = serverId;
+    this.host = "server" + serverId;
+    start();
+  }
+
+  Address getAddress() {
+    return new Address(host, 1);
+  }
+
+  /** Starts a new incarnation, which has the blocks of the previous one. */
+  void start() {
+    process = new SimulatedProcess(cluster.scheduler, host);
+    phase = ServerPhase.SERVER_PHASE_SERVING;
+    RpcService service =
+        new RpcService()
+            .handleWithPayload(Methods.PUSH, (call, length) -> admitPush(call))
+            .handle(
+                Methods.ACQUIRE_CREDIT,
+                call ->
+                    answer(
+                        holdsCredits,
+                        () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
+            .handle(Methods.LOCATE, call -> answer(holdsReads, () -> locate(call)))
+            .handle(Methods.FETCH, call -> answer(holdsReads, () -> fetch(call)))
+            .handle(
+                Methods.GET_PHASE,
+                call -> call.respond(PhaseNotice.newBuilder().setPhase(phase).build()))
+            .handle(
+                Methods.GET_CLUSTER_MAP,
+                call ->
+                    call.respond(
+                        ClusterMapResponse.newBuilder()
+                            .setMemberList(ProtoConversions.encodeClusterMap(cluster.clusterMap))
+                            .build()))
+            .handle(
+                Methods.REPORT_CORRUPTION,
+                call -> {
+                  corruptionReports.add(call.getRequest());
+                  call.respond(Empty.getDefaultInstance());
+                });
+    rpcServer =
+        new RpcServer(process, cluster.network.attach(process), () -> cluster.keyRing, service);
+    rpcServer.setIdentity(serverId, cluster.scheduler.getRandom().nextLong());
+    try {
+      rpcServer.listen(getAddress());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void drain() {
+    phase = ServerPhase.SERVER_PHASE_DRAINING;
+    rpcServer.broadcast(Methods.PHASE_CHANGED, PhaseNotice.newBuilder().setPhase(phase).build());
+  }
+
+  /** Exits and keeps the blocks. */
+  void stop() {
+    heldAnswers.clear();
+    process.close();
+  }
+
+  /** Exits and loses the blocks. */
+  void crash() {
+    stop();
+    blocks.clear();
+  }
+
+  void pause() {
+    process.pause();
+  }
+
+  void releaseHeldAnswers() {
+    holdsAcknowledgements = false;
+    holdsCredits = false;
+    holdsReads = false;
+    heldAnswers.forEach(Runnable::run);
+    heldAnswers.clear();
+  }
+
+  private void answer(boolean isHeld, Runnable answer) {
+    if (isHeld) {
+      heldAnswers.add(answer);
+    } else {
+      answer.run();
+    }
+  }
+
+  private PayloadReceiver admitPush(Call<PushRequest, PushResponse> call) {
+    if (phase != ServerPhase.SERVER_PHASE_SERVING) {
+      throw new RpcException(ErrorCode.ERROR_CODE_SPLIT, "draining");
+    }
+    PushResponse response = pushHandler.apply(call.getRequest());
+    return new PayloadReceiver() {
+      @Override
+      public void onPayload(ByteBuf payload) {
+        pushes.add(call.getRequest());
+        while (payload.isReadable()) {
+          byte[] block = new byte[BlockFormat.getBlockLength(payload.nioBuffer().slice(), 0)];
+          payload.readBytes(block);
+          blocks.add(ByteBuffer.wrap(block));
+        }
+        payload.release();
+        answer(holdsAcknowledgements, () -> call.respond(response));
+      }
+
+      @Override
+      public void onAborted() {}
+    };
+  }
+
+  /** The run id of a block is its index in {@link #blocks}. */
+  private void locate(Call<LocateRequest, LocateResponse> call) {
+    locateCount++;
+    LocateRequest request = call.getRequest();
+    AttemptSet attempts = AttemptSet.decode(request.getAttempts().asReadOnlyByteBuffer());
+    BlockIndex entries = new BlockIndex();
+    ByteBuf inlineBlocks = Unpooled.buffer();
+    int index = (int) request.getCursor();
+    for (int matchCount = 0; index < blocks.size() && matchCount < BLOCKS_PER_PAGE; index++) {
+      ByteBuffer block = blocks.get(index);
+      int partition = BlockFormat.getPartition(block, 0);
+      long attemptId = BlockFormat.getAttemptId(block, 0);
+      long boundaryCount =
+          request.getPartitionRangesList().stream()
+              .filter(boundary -> boundary <= partition)
+              .count();
+      if (boundaryCount % 2 == 1 && attempts.contains(attemptId)) {
+        matchCount++;
+        if (inlineBlocks.readableBytes() + block.capacity() <= request.getMaxInlineBytes()
+            && !isOmittedFromFetch.test(block)) {
+          inlineBlocks.writeBytes(block.array());
+        } else {
+          entries.add(
+              index,
+              attemptId,
+              partition,
+              BlockFormat.getSequence(block, 0),
+              block.capacity() - BlockFormat.HEADER_BYTES,
+              BlockFormat.isLast(block, 0));
+        }
+      }
+    }
+    LocateResponse response =
+        LocateResponse.newBuilder()
+            .setBlockIndex(ByteString.copyFrom(entries.encode()))
+            .setNextCursor(index < blocks.size() ? index : 0)
+            .build();
+    call.respond(locateRewriter.apply(response), inlineBlocks);
+  }
+
+  private void fetch(Call<FetchRequest, FetchResponse> call) {
+    BlockIndex entries =
+        BlockIndex.decode(call.getRequest().getBlockIndex().asReadOnlyByteBuffer());
+    ByteBuf payload = Unpooled.buffer();
+    for (int index = 0; index < entries.size(); index++) {
+      int runId = (int) entries.getRunId(index);
+      if (runId < blocks.size() && !isOmittedFromFetch.test(blocks.get(runId))) {
+        payload.writeBytes(blocks.get(runId).array());
+      }
+    }
+    call.respond(FetchResponse.getDefaultInstance(), payload);
+  }
+}
