@@ -8,6 +8,9 @@ import io.faro.core.Address;
 import io.faro.core.config.Values;
 import io.faro.testing.bench.upgrade.MergeCommand;
 import io.faro.testing.bench.upgrade.UpgradeScenario;
+import io.faro.testing.faults.CheckHistoryScenario;
+import io.faro.testing.faults.FaultsScenario;
+import io.faro.testing.faults.RecordLoadScenario;
 import io.faro.testing.harness.ThrottledServerCommand;
 import java.time.Duration;
 import org.slf4j.LoggerFactory;
@@ -35,6 +38,9 @@ import picocli.CommandLine.Command;
       HotPartitionScenario.class,
       RecoveryScenario.class,
       ThrottledServerCommand.class,
+      FaultsScenario.class,
+      RecordLoadScenario.class,
+      CheckHistoryScenario.class,
       CommandLine.HelpCommand.class,
     })
 public final class FaroBench {

@@ -1,0 +1,145 @@
+package io.faro.testing.faults;
+
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalNode;
+import io.faro.testing.harness.Polling;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorState;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.rpc.RpcException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
+
+/** Stops the nodes of a local cluster in several ways, and waits for its states. */
+final class ClusterControl {
+  static final Duration TIMEOUT = Duration.ofMinutes(3);
+
+  /** Longer than the two heartbeats after which the status shows the need for a repair. */
+  private static final Duration STABLE_DURATION = Duration.ofSeconds(3);
+
+  /** How a process ends. */
+  enum Stop {
+    PLANNED,
+    KILL,
+    POWER_LOSS
+  }
+
+  private final LocalCluster cluster;
+
+  ClusterControl(LocalCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** Stops {@code nodes} at the same time. They stay down until {@link LocalNode#release}. */
+  void stopNodes(List<LocalNode> nodes, Stop stop)
+      throws IOException, InterruptedException, TimeoutException {
+    for (LocalNode node : nodes) {
+      node.hold();
+      switch (stop) {
+        case PLANNED -> node.sendSignal("TERM");
+        case KILL -> node.sendSignal("KILL");
+        case POWER_LOSS -> setFault(node, new DiskFault(DiskFault.Type.POWER_LOSS, List.of()));
+      }
+    }
+    for (LocalNode node : nodes) {
+      Polling.waitUntil("the exit of " + node, TIMEOUT, () -> node.getPid().isEmpty());
+      clearFaults(node);
+    }
+  }
+
+  void setFault(LocalNode server, NetworkFault fault) throws IOException {
+    new ServerFaults(fault, DiskFault.NONE).store(server.getConfigurationFile());
+  }
+
+  void setFault(LocalNode server, DiskFault fault) throws IOException {
+    new ServerFaults(NetworkFault.NONE, fault).store(server.getConfigurationFile());
+  }
+
+  void clearFaults(LocalNode server) throws IOException {
+    ServerFaults.NONE.store(server.getConfigurationFile());
+  }
+
+  LocalNode getLeader() {
+    String address =
+        cluster.getAdminClient().getStatus().getCoordinatorsList().stream()
+            .filter(status -> status.getState() == CoordinatorState.COORDINATOR_STATE_LEADER)
+            .findFirst()
+            .orElseThrow()
+            .getAddress();
+    return cluster.getCoordinators().stream()
+        .filter(node -> node.getAddress().toString().equals(address))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Waits until every node serves, and every block has its copies. */
+  void waitUntilRecovered() throws InterruptedException, TimeoutException {
+    waitUntilStable(
+        "the cluster to recover",
+        status ->
+            cluster.getServers().stream().allMatch(LocalNode::isReady)
+                && status.getLocksCount() == 0
+                && status.getServersList().stream().allMatch(ClusterControl::isHealthy)
+                && status.getCoordinatorsCount() == cluster.getCoordinators().size()
+                && status.getCoordinatorsList().stream().allMatch(ClusterControl::isVoting));
+  }
+
+  /** Waits until {@code server} is declared dead, and the others have repaired its blocks. */
+  void waitUntilRepairedWithout(LocalNode server) throws InterruptedException, TimeoutException {
+    waitUntilStable(
+        "the repair of the blocks of " + server,
+        status ->
+            status.getServersList().stream()
+                .allMatch(
+                    entry ->
+                        entry.getName().equals(server.getName())
+                            ? entry.getStatus() == MemberStatus.MEMBER_STATUS_DEAD
+                            : isHealthy(entry)));
+  }
+
+  private void waitUntilStable(String description, Predicate<ClusterStatus> condition)
+      throws InterruptedException, TimeoutException {
+    AtomicLong lastFailureNanos = new AtomicLong(System.nanoTime());
+    AtomicReference<Object> lastFailure = new AtomicReference<>();
+    try {
+      Polling.waitUntil(
+          description,
+          TIMEOUT,
+          () -> {
+            try {
+              ClusterStatus status = cluster.getAdminClient().getStatus();
+              if (condition.test(status)) {
+                return System.nanoTime() - lastFailureNanos.get() > STABLE_DURATION.toNanos();
+              }
+              lastFailure.set(status.toBuilder().clearLargestApplications());
+            } catch (RpcException e) {
+              lastFailure.set(e);
+            }
+            lastFailureNanos.set(System.nanoTime());
+            return false;
+          });
+    } catch (TimeoutException e) {
+      throw new TimeoutException(e.getMessage() + "; last status: " + lastFailure.get());
+    }
+  }
+
+  private static boolean isHealthy(ServerStatus server) {
+    return server.getLive()
+        && server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
+        && server.getPhase() == ServerPhase.SERVER_PHASE_SERVING
+        && server.getUnderReplicatedBytes() == 0;
+  }
+
+  private static boolean isVoting(CoordinatorStatus coordinator) {
+    return coordinator.getState() == CoordinatorState.COORDINATOR_STATE_LEADER
+        || coordinator.getState() == CoordinatorState.COORDINATOR_STATE_FOLLOWER;
+  }
+}

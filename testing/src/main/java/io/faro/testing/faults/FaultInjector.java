@@ -1,0 +1,269 @@
+package io.faro.testing.faults;
+
+import io.faro.cli.admin.AdminClient;
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalNode;
+import io.faro.core.Address;
+import io.faro.testing.faults.ClusterControl.Stop;
+import io.faro.testing.harness.Polling;
+import io.faro.testing.history.Event;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.ResumeUpgradeRequest;
+import io.faro.transport.proto.StartUpgradeRequest;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Injects one fault at a time, ends it, waits for the recovery and records it. */
+final class FaultInjector {
+  /** The coordinators' lease timeout. An outage of all of them is longer. */
+  static final Duration LEASE_TIMEOUT = Duration.ofSeconds(15);
+
+  private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+
+  /** Faults last up to this long, which is beyond the time after which a server counts as dead. */
+  private static final int MAX_FAULT_MILLIS = 14_000;
+
+  /** A hung disk stays hung beyond the server's disk timeout. */
+  private static final int MAX_HANG_MILLIS = 30_000;
+
+  private static final Duration UPGRADE_TIMEOUT = Duration.ofMinutes(10);
+
+  private final LocalCluster cluster;
+  private final AdminClient admin;
+  private final ClusterControl control;
+  private final RecordedLoad load;
+  private final Consumer<Event> history;
+  private final Random seeds;
+  private Random random = new Random(0);
+
+  FaultInjector(LocalCluster cluster, RecordedLoad load, long seed, Consumer<Event> history) {
+    this.cluster = cluster;
+    this.admin = cluster.getAdminClient();
+    this.control = new ClusterControl(cluster);
+    this.load = load;
+    this.history = history;
+    this.seeds = new Random(seed);
+  }
+
+  /** Injects a fault. It throws if the cluster does not recover. */
+  void inject(FaultKind kind) throws Exception {
+    // The number of draws of one fault depends on timing, and must not affect later faults.
+    random = new Random(seeds.nextLong());
+    LocalNode server = drawElement(cluster.getServers());
+    long startMillis = System.currentTimeMillis();
+    LOG.info("Injecting {} with target {} at {}", kind, server, startMillis);
+    try {
+      applyFault(kind, server);
+      control.waitUntilRecovered();
+    } finally {
+      Event.Interval time = new Event.Interval(startMillis, System.currentTimeMillis());
+      history.accept(new Event.Fault(kind.toString(), server.getName(), time, kind.getImpact()));
+    }
+  }
+
+  private void applyFault(FaultKind kind, LocalNode server) throws Exception {
+    List<LocalNode> target = List.of(server);
+    List<FaultyNetwork> clients = load.getClientNetworks();
+    switch (kind) {
+      case KILL -> restart(target, Stop.KILL);
+      case POWER_LOSS -> restart(target, Stop.POWER_LOSS);
+      case PAUSE -> pause(server);
+      case RESTART -> restart(target, Stop.PLANNED);
+      case PARTITION -> partition(server, NetworkFault.Type.BLOCK_BOTH, List.of());
+      case PARTITION_OUTBOUND -> partition(server, NetworkFault.Type.BLOCK_SENT, List.of());
+      case PARTITION_INBOUND -> partition(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
+      case PARTITION_FROM_COORDINATORS ->
+          partition(server, NetworkFault.Type.BLOCK_BOTH, cluster.getCoordinatorAddresses());
+      case PARTITION_FROM_CLIENT ->
+          disturbClients(List.of(drawElement(clients)), server, NetworkFault.Type.BLOCK_BOTH);
+      case LOST_ACKNOWLEDGEMENTS ->
+          disturbClients(clients, server, NetworkFault.Type.LOSE_RESPONSES);
+      case NETWORK_BIT_FLIPS -> disturbClients(clients, server, NetworkFault.Type.FLIP_BITS);
+      case ERASED_DISKS -> erase(target);
+      case ROLLED_BACK_DISKS -> rollBackServer(server);
+      case SECOND_ERASURE -> eraseTwoServers(server);
+      case DISK_BIT_FLIPS -> flipBits(target);
+      case FULL_DISK -> disturbDisks(server, DiskFault.Type.FULL, MAX_FAULT_MILLIS);
+      case FAILED_DISK -> disturbDisks(server, DiskFault.Type.FAILED, MAX_FAULT_MILLIS);
+      case HUNG_DISK -> disturbDisks(server, DiskFault.Type.HUNG, MAX_HANG_MILLIS);
+      case DECOMMISSION -> decommission(server);
+      case LEADER_KILL -> restart(List.of(control.getLeader()), Stop.KILL);
+      case LEADER_PAUSE -> pause(control.getLeader());
+      case ALL_COORDINATORS_KILL -> killAllCoordinators();
+      case ERASED_COORDINATOR -> damageFollower(false);
+      case ROLLED_BACK_COORDINATOR -> damageFollower(true);
+      case UPGRADE -> upgrade(List.of());
+      case CRASH_DURING_UPGRADE -> upgrade(List.of(server, control.getLeader()));
+      case ALL_SERVERS_RESTART -> restart(cluster.getServers(), Stop.PLANNED);
+      case ALL_SERVERS_ERASED -> erase(cluster.getServers());
+      case ALL_SERVERS_BIT_FLIPS -> flipBits(cluster.getServers());
+    }
+  }
+
+  private void restart(List<LocalNode> nodes, Stop stop) throws Exception {
+    control.stopNodes(nodes, stop);
+    for (LocalNode node : nodes) {
+      sleepUpTo(MAX_FAULT_MILLIS / nodes.size());
+      node.release();
+    }
+  }
+
+  private void pause(LocalNode node) throws Exception {
+    node.sendSignal("STOP");
+    sleepUpTo(MAX_FAULT_MILLIS);
+    node.sendSignal("CONT");
+  }
+
+  private void partition(LocalNode server, NetworkFault.Type type, List<Address> peers)
+      throws Exception {
+    control.setFault(
+        server, new NetworkFault(type, peers.stream().map(Address::toString).toList()));
+    sleepUpTo(MAX_FAULT_MILLIS);
+    control.clearFaults(server);
+  }
+
+  private void disturbClients(List<FaultyNetwork> clients, LocalNode server, NetworkFault.Type type)
+      throws Exception {
+    NetworkFault fault = new NetworkFault(type, List.of(server.getAddress().toString()));
+    clients.forEach(client -> client.setFault(fault));
+    sleepUpTo(MAX_FAULT_MILLIS);
+    clients.forEach(client -> client.setFault(NetworkFault.NONE));
+  }
+
+  private void erase(List<LocalNode> servers) throws Exception {
+    control.stopNodes(servers, drawStop());
+    for (LocalNode server : servers) {
+      DataFiles.erase(server);
+    }
+    sleepUpTo(MAX_FAULT_MILLIS);
+    servers.forEach(LocalNode::release);
+  }
+
+  private void rollBackServer(LocalNode server) throws Exception {
+    control.stopNodes(List.of(server), drawStop());
+    DataFiles.createBackup(server);
+    server.release();
+    control.waitUntilRecovered();
+    control.stopNodes(List.of(server), drawStop());
+    DataFiles.restoreBackup(server);
+    server.release();
+  }
+
+  private void eraseTwoServers(LocalNode first) throws Exception {
+    control.stopNodes(List.of(first), Stop.KILL);
+    DataFiles.erase(first);
+    control.waitUntilRepairedWithout(first);
+    erase(List.of(drawOtherElement(cluster.getServers(), first)));
+    first.release();
+  }
+
+  private void flipBits(List<LocalNode> servers) throws Exception {
+    control.stopNodes(servers, Stop.PLANNED);
+    for (LocalNode server : servers) {
+      DataFiles.flipBits(server, random);
+      server.release();
+    }
+    control.waitUntilRecovered();
+    // Only a read finds the damage. Until then, the next fault could destroy the other copy.
+    load.finishRunningJobs();
+  }
+
+  private void disturbDisks(LocalNode server, DiskFault.Type type, int maxMillis) throws Exception {
+    List<String> directories = server.getDataDirectories().stream().map(Path::toString).toList();
+    control.setFault(
+        server,
+        new DiskFault(type, directories.subList(0, 1 + random.nextInt(directories.size()))));
+    sleepUpTo(maxMillis);
+    control.clearFaults(server);
+    if (type != DiskFault.Type.FULL) {
+      // A failed disk returns to service with the server's next start.
+      control.stopNodes(List.of(server), Stop.KILL);
+      server.release();
+    }
+  }
+
+  private void decommission(LocalNode server) throws Exception {
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(server.getName()).build();
+    Polling.waitUntil(
+        "the decommission of " + server,
+        ClusterControl.TIMEOUT,
+        () -> admin.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned());
+    erase(List.of(server));
+    admin.call(AdminMethods.DECOMMISSION_SERVER, request.toBuilder().setCancel(true).build());
+  }
+
+  private void killAllCoordinators() throws Exception {
+    control.stopNodes(cluster.getCoordinators(), Stop.KILL);
+    Thread.sleep(LEASE_TIMEOUT.toMillis());
+    cluster.getCoordinators().forEach(LocalNode::release);
+  }
+
+  private void damageFollower(boolean rollBack) throws Exception {
+    LocalNode follower = drawOtherElement(cluster.getCoordinators(), control.getLeader());
+    if (rollBack) {
+      control.stopNodes(List.of(follower), Stop.KILL);
+      DataFiles.createBackup(follower);
+      follower.release();
+      control.waitUntilRecovered();
+    }
+    LocalNode leader = control.getLeader();
+    control.stopNodes(List.of(follower, leader), Stop.KILL);
+    if (rollBack) {
+      DataFiles.restoreBackup(follower);
+    } else {
+      DataFiles.erase(follower);
+    }
+    follower.release();
+    sleepUpTo(MAX_FAULT_MILLIS / 2);
+    leader.release();
+  }
+
+  private void upgrade(List<LocalNode> crashingNodes) throws Exception {
+    admin.call(
+        AdminMethods.START_UPGRADE,
+        StartUpgradeRequest.newBuilder().setRequestId(UUID.randomUUID().toString()).build());
+    for (LocalNode node : crashingNodes) {
+      sleepUpTo(MAX_FAULT_MILLIS / 4);
+      node.kill();
+    }
+    Polling.waitUntil(
+        "the end of the upgrade",
+        UPGRADE_TIMEOUT,
+        () -> {
+          UpgradeStatus status = admin.getUpgrade();
+          if (status.getState() == UpgradeState.UPGRADE_STATE_PAUSED) {
+            if (crashingNodes.isEmpty()) {
+              throw new IllegalStateException("the upgrade paused: " + status.getPauseReason());
+            }
+            admin.call(AdminMethods.RESUME_UPGRADE, ResumeUpgradeRequest.getDefaultInstance());
+          }
+          return status.getState() == UpgradeState.UPGRADE_STATE_COMPLETED;
+        });
+  }
+
+  private Stop drawStop() {
+    return drawElement(List.of(Stop.values()));
+  }
+
+  private <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private LocalNode drawOtherElement(List<LocalNode> nodes, LocalNode excludedNode) {
+    return drawElement(nodes.stream().filter(node -> !node.equals(excludedNode)).toList());
+  }
+
+  private void sleepUpTo(int maxMillis) throws InterruptedException {
+    Thread.sleep(random.nextInt(maxMillis));
+  }
+}

@@ -1,0 +1,71 @@
+package io.faro.testing.faults;
+
+import static io.faro.testing.history.Impact.ALL_COPIES_CORRUPTED;
+import static io.faro.testing.history.Impact.ALL_COPIES_ERASED;
+import static io.faro.testing.history.Impact.DISK_HUNG;
+import static io.faro.testing.history.Impact.MASKED;
+import static io.faro.testing.history.Impact.ONE_COPY_CORRUPTED;
+import static io.faro.testing.history.Impact.ONE_COPY_ERASED;
+import static io.faro.testing.history.Impact.OUTAGE;
+
+import io.faro.testing.history.Impact;
+import java.util.Locale;
+
+/** The faults that {@link FaultInjector} injects. Unless stated, they affect one server. */
+enum FaultKind {
+  KILL(MASKED),
+  /** A kill that also loses the unsynced writes. */
+  POWER_LOSS(MASKED),
+  PAUSE(MASKED),
+  RESTART(MASKED),
+  PARTITION(MASKED),
+  /** The server receives, but nothing that it sends arrives. */
+  PARTITION_OUTBOUND(MASKED),
+  PARTITION_INBOUND(MASKED),
+  /** Clients still reach the server, which the coordinators declare dead. */
+  PARTITION_FROM_COORDINATORS(MASKED),
+  /** Only one client cannot reach the server. */
+  PARTITION_FROM_CLIENT(MASKED),
+  LOST_ACKNOWLEDGEMENTS(MASKED),
+  NETWORK_BIT_FLIPS(MASKED),
+  ERASED_DISKS(ONE_COPY_ERASED),
+  ROLLED_BACK_DISKS(ONE_COPY_ERASED),
+  /** A second server is erased once the blocks of the first, which stays down, are repaired. */
+  SECOND_ERASURE(ONE_COPY_ERASED),
+  DISK_BIT_FLIPS(ONE_COPY_CORRUPTED),
+  FULL_DISK(MASKED),
+  FAILED_DISK(ONE_COPY_CORRUPTED),
+  HUNG_DISK(DISK_HUNG),
+  /** The server is decommissioned and then erased, which loses no shuffle of either durability. */
+  DECOMMISSION(MASKED),
+  LEADER_KILL(MASKED),
+  LEADER_PAUSE(MASKED),
+  /** Every coordinator is down for longer than the lease timeout. */
+  ALL_COORDINATORS_KILL(MASKED),
+  /** A follower returns with an empty disk while the leader restarts. */
+  ERASED_COORDINATOR(MASKED),
+  /** A follower returns with an old disk while the leader restarts. */
+  ROLLED_BACK_COORDINATOR(MASKED),
+  /** A rolling restart of the fleet. */
+  UPGRADE(MASKED),
+  /** A server and the leader are killed during a rolling restart, so two servers may be down. */
+  CRASH_DURING_UPGRADE(OUTAGE),
+  ALL_SERVERS_RESTART(OUTAGE),
+  ALL_SERVERS_ERASED(ALL_COPIES_ERASED),
+  ALL_SERVERS_BIT_FLIPS(ALL_COPIES_CORRUPTED);
+
+  private final Impact impact;
+
+  FaultKind(Impact impact) {
+    this.impact = impact;
+  }
+
+  Impact getImpact() {
+    return impact;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,181 @@
+package io.faro.testing.faults;
+
+import io.faro.core.Address;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.Network;
+import io.faro.transport.net.StreamHandler;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a {@link NetworkFault} to the connections of one process. Thread-safe. */
+final class FaultyNetwork implements Network {
+  private static final double DAMAGE_PROBABILITY = 0.1;
+
+  private final Network delegate;
+  private final Random random;
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private volatile NetworkFault fault = NetworkFault.NONE;
+
+  FaultyNetwork(Network delegate, long seed) {
+    this.delegate = delegate;
+    this.random = new Random(seed);
+  }
+
+  /** Replaces the current fault, and delivers the bytes that it no longer blocks. */
+  void setFault(NetworkFault newFault) {
+    fault = newFault;
+    connections.forEach(connection -> connection.getLoop().execute(connection::runUnblockedSteps));
+  }
+
+  @Override
+  public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
+    delegate.connect(
+        address, stream -> new Connection(stream, address.toString()).start(handlerFactory));
+  }
+
+  @Override
+  public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
+      throws IOException {
+    return delegate.listen(address, stream -> new Connection(stream, "").start(handlerFactory));
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return delegate.getAllocator();
+  }
+
+  @Override
+  public void close() {
+    delegate.close();
+  }
+
+  /** Returns a copy of {@code bytes}, in which one random bit is flipped. */
+  private ByteBuf flipBit(ByteBuf bytes) {
+    ByteBuf copy = Unpooled.copiedBuffer(bytes);
+    if (copy.isReadable()) {
+      int index = random.nextInt(copy.readableBytes());
+      copy.setByte(index, copy.getByte(index) ^ (1 << random.nextInt(Byte.SIZE)));
+    }
+    return copy;
+  }
+
+  /** Confined to the stream's loop. The sender's flow control bounds the blocked bytes. */
+  private final class Connection implements ByteStream, StreamHandler {
+    private final ByteStream stream;
+    private final String peer;
+    private final Queue<Runnable> sendSteps = new ArrayDeque<>();
+    private final Queue<Runnable> receiveSteps = new ArrayDeque<>();
+    private @Nullable StreamHandler handler;
+    private boolean reset;
+
+    Connection(ByteStream stream, String peer) {
+      this.stream = stream;
+      this.peer = peer;
+    }
+
+    StreamHandler start(Function<ByteStream, StreamHandler> handlerFactory) {
+      connections.add(this);
+      handler = handlerFactory.apply(this);
+      return this;
+    }
+
+    void runUnblockedSteps() {
+      while (!sendSteps.isEmpty() && !isBlocked(NetworkFault.Type.BLOCK_SENT)) {
+        sendSteps.remove().run();
+      }
+      while (!receiveSteps.isEmpty() && !isBlocked(NetworkFault.Type.BLOCK_RECEIVED)) {
+        receiveSteps.remove().run();
+      }
+    }
+
+    @Override
+    public CompletableFuture<Void> write(ByteBuf... buffers) {
+      boolean flip = drawDamage(NetworkFault.Type.FLIP_BITS);
+      if (!flip && sendSteps.isEmpty() && !isBlocked(NetworkFault.Type.BLOCK_SENT)) {
+        return stream.write(buffers);
+      }
+      // The sender's buffers are released at once, as if the kernel had accepted them.
+      ByteBuf original = Unpooled.wrappedBuffer(buffers);
+      ByteBuf copy = flip ? flipBit(original) : Unpooled.copiedBuffer(original);
+      original.release();
+      sendSteps.add(() -> stream.write(copy));
+      runUnblockedSteps();
+      return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public void close() {
+      sendSteps.add(stream::close);
+      runUnblockedSteps();
+    }
+
+    @Override
+    public void onBytes(ByteBuf bytes) {
+      reset |= drawDamage(NetworkFault.Type.LOSE_RESPONSES);
+      if (reset) {
+        stream.close();
+        return;
+      }
+      boolean flip = drawDamage(NetworkFault.Type.FLIP_BITS);
+      if (!flip && receiveSteps.isEmpty() && !isBlocked(NetworkFault.Type.BLOCK_RECEIVED)) {
+        getHandler().onBytes(bytes);
+        return;
+      }
+      ByteBuf copy = flip ? flipBit(bytes) : Unpooled.copiedBuffer(bytes);
+      receiveSteps.add(() -> getHandler().onBytes(copy));
+      runUnblockedSteps();
+    }
+
+    @Override
+    public @Nullable ByteBuf acquireReadBuffer() {
+      return fault.getType(peer) == NetworkFault.Type.NONE && receiveSteps.isEmpty()
+          ? getHandler().acquireReadBuffer()
+          : null;
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      receiveSteps.add(
+          () -> {
+            connections.remove(this);
+            getHandler().onClosed(reason);
+          });
+      runUnblockedSteps();
+    }
+
+    @Override
+    public EventLoop getLoop() {
+      return stream.getLoop();
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return stream.getRemoteAddress();
+    }
+
+    private StreamHandler getHandler() {
+      return Objects.requireNonNull(handler);
+    }
+
+    private boolean isBlocked(NetworkFault.Type direction) {
+      NetworkFault.Type type = fault.getType(peer);
+      return type == direction || type == NetworkFault.Type.BLOCK_BOTH;
+    }
+
+    private boolean drawDamage(NetworkFault.Type type) {
+      return fault.getType(peer) == type && random.nextDouble() < DAMAGE_PROBABILITY;
+    }
+  }
+}
