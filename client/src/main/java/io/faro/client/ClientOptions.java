@@ -33,6 +33,18 @@ public final class ClientOptions {
           "`replicated` saves each block on two servers. `disk` saves it on one server's disk, which"
               + " halves the traffic, but reads wait out restarts and a destroyed disk loses data.");
 
+  /**
+   * {@code server} halves the bytes that executors send. It is off because it moves that work to
+   * the servers and adds a hop to each acknowledgement. Turn it on when executor uplinks limit the
+   * map stage. See journal/replication-path.md.
+   */
+  public static final Option<Replication> REPLICATION =
+      new Option<>(
+          "replication",
+          Values.newEnumParser(Replication.class),
+          "writer",
+          "Who sends a block's second copy: the `writer`, or the first `server`, which halves the executors' traffic at the servers' expense.");
+
   public static final Option<Long> WRITE_BUFFER_SIZE =
       new Option<>(
           "write.buffer-size",
@@ -80,6 +92,7 @@ public final class ClientOptions {
           COORDINATORS,
           CREDENTIAL_FILE,
           DURABILITY,
+          REPLICATION,
           WRITE_BUFFER_SIZE,
           WRITE_TIMEOUT,
           READ_BUFFER_SIZE,

@@ -16,7 +16,8 @@ public record ClientSettings(
     int maxPushBytes,
     Duration writeTimeout,
     Duration readTimeout,
-    Duration requestTimeout) {
+    Duration requestTimeout,
+    Replication replication) {
   private static final int MIN_BYTES = 256;
   private static final int MAX_PUSH_BYTES = 2 * Limits.MAX_BLOCK_PAYLOAD_BYTES;
 
@@ -43,6 +44,7 @@ public record ClientSettings(
         (int) Math.min(MAX_PUSH_BYTES, writeBufferBytes / 2),
         configuration.get(ClientOptions.WRITE_TIMEOUT),
         configuration.get(ClientOptions.READ_TIMEOUT),
-        configuration.get(ClientOptions.REQUEST_TIMEOUT));
+        configuration.get(ClientOptions.REQUEST_TIMEOUT),
+        configuration.get(ClientOptions.REPLICATION));
   }
 }

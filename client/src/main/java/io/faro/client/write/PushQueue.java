@@ -178,7 +178,11 @@ final class PushQueue {
         copy.slice.waitCause = WaitCause.FLOW_CONTROL;
       }
       request.addSlices(
-          PushSlice.newBuilder().setPlacement(copy.placement).setByteCount(copy.slice.byteCount));
+          PushSlice.newBuilder()
+              .setPlacement(copy.placement)
+              .setByteCount(copy.slice.byteCount)
+              .setForwardServerId(
+                  copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId()));
       parts[index] = copy.slice.blocks.retainedDuplicate();
     }
     ByteBuf payload = Unpooled.wrappedBuffer(parts);

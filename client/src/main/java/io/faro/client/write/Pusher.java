@@ -1,5 +1,6 @@
 package io.faro.client.write;
 
+import io.faro.client.Replication;
 import io.faro.client.WaitCause;
 import io.faro.client.session.CandidateList;
 import io.faro.client.session.ClientContext;
@@ -80,19 +81,18 @@ public final class Pusher implements PushQueue.Listener {
     for (int index : response.getDeletedSliceIndexesList()) {
       failAttempt(copies.get(index).slice, "the shuffle was deleted");
     }
-    for (Slice.Copy copy : copies) {
-      Slice slice = copy.slice;
-      copy.acknowledged = true;
-      slice.acknowledgementNanos = copy.link.getLastResponseNanos();
-      context
-          .listener()
-          .onBlocksAcknowledged(
-              servers.getApplicationId(),
-              slice.placement,
-              copy.link.getServerId(),
-              slice.byteCount);
-      advance(slice);
+    copies.forEach(this::recordAcknowledgement);
+    for (int index : response.getForwardedSliceIndexesList()) {
+      Slice.Copy forwardedCopy = copies.get(index).forwardedCopy;
+      if (forwardedCopy != null && !forwardedCopy.slice.done) {
+        // The forwarding server was alive after the second acknowledgement.
+        forwardedCopy.slice.attempt.addLocation(
+            forwardedCopy.slice.placement.splitLevel(), forwardedCopy.candidateIndex);
+        recordAcknowledgement(forwardedCopy);
+        finishSaved(forwardedCopy.slice);
+      }
     }
+    copies.forEach(copy -> advance(copy.slice));
     for (HotGroup hotGroup : response.getHotGroupsList()) {
       raiseSplitLevel(copies.get(hotGroup.getSliceIndex()).slice.group, hotGroup.getSplitLevel());
     }
@@ -111,6 +111,16 @@ public final class Pusher implements PushQueue.Listener {
     }
     slice.markRedirected(copy.isQueued() ? context.getNanos() : copy.sendNanos);
     advance(slice);
+  }
+
+  private void recordAcknowledgement(Slice.Copy copy) {
+    Slice slice = copy.slice;
+    copy.acknowledged = true;
+    slice.acknowledgementNanos = copy.link.getLastResponseNanos();
+    context
+        .listener()
+        .onBlocksAcknowledged(
+            servers.getApplicationId(), slice.placement, copy.link.getServerId(), slice.byteCount);
   }
 
   private void start(Slice slice) {
@@ -184,7 +194,13 @@ public final class Pusher implements PushQueue.Listener {
     CopySelector.Selection selection =
         CopySelector.selectCopies(
             slice, servers.getCandidates(slice.placement), context.getNanos());
-    selection.newCopies().forEach(this::enqueue);
+    List<Slice.Copy> newCopies = selection.newCopies();
+    if (context.settings().replication() == Replication.SERVER && newCopies.size() == 2) {
+      newCopies.get(0).forwardedCopy = newCopies.get(1);
+      enqueue(newCopies.get(0));
+    } else {
+      newCopies.forEach(this::enqueue);
+    }
     if (selection.degraded()) {
       slice.markRedirected(context.getNanos());
     }
@@ -205,6 +221,10 @@ public final class Pusher implements PushQueue.Listener {
     }
     for (Slice.Copy copy : slice.copies) {
       if (!copy.acknowledged && getQueue(copy.link).isStalled()) {
+        if (copy.forwardedCopy != null && slice.copies.size() == 1) {
+          enqueue(copy.forwardedCopy);
+          copy.forwardedCopy = null;
+        }
         CandidateList candidates = servers.getCandidates(slice.placement);
         int spareIndex = findSpare(slice, candidates);
         if (spareIndex >= 0) {

@@ -77,6 +77,9 @@ final class Slice {
     /** The connection that carried the push; null while the copy is queued. */
     @Nullable RpcConnection connection;
 
+    /** The second copy, if this copy's server is asked to forward it. It is not in any queue. */
+    @Nullable Copy forwardedCopy;
+
     long sendNanos;
     boolean acknowledged;
 

@@ -138,7 +138,7 @@ class ClientReadTest extends ClientTestBase {
     RecordedRead read = new RecordedRead(client.newReader(handle, newRequest(0, 4)));
     await(read.readOneBatch(), SECOND);
     scheduler.runFor(SECOND);
-    assertThat(clientHost.getAllocatedBytes()).isBetween(2000L, SETTINGS.readBufferBytes());
+    assertThat(clientHost.getAllocatedBytes()).isBetween(2000L, READ_BUFFER_BYTES);
     getServer(serverId).crash();
     read.readToEnd();
 

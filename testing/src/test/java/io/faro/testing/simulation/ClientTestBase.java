@@ -10,6 +10,7 @@ import io.faro.client.FaroClient;
 import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
 import io.faro.client.ReadRequest;
+import io.faro.client.Replication;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleReader;
 import io.faro.client.ShuffleSpec;
@@ -36,14 +37,8 @@ abstract class ClientTestBase {
   static final long APPLICATION_ID = 5;
   static final int SHUFFLE_ID = 9;
   static final Duration SECOND = Duration.ofSeconds(1);
-  static final ClientSettings SETTINGS =
-      new ClientSettings(
-          16 << 10,
-          12 << 10,
-          2 << 10,
-          ClientSettings.DEFAULTS.writeTimeout(),
-          ClientSettings.DEFAULTS.readTimeout(),
-          ClientSettings.DEFAULTS.requestTimeout());
+  static final long WRITE_BUFFER_BYTES = 16 << 10;
+  static final long READ_BUFFER_BYTES = 12 << 10;
 
   final Scheduler scheduler = new Scheduler(1);
   final SimulatedNetwork network = new SimulatedNetwork(scheduler);
@@ -202,9 +197,23 @@ abstract class ClientTestBase {
             await(future.handle((value, failure) -> failure), timeout), "expected " + type));
   }
 
+  Replication getReplication() {
+    return Replication.WRITER;
+  }
+
   private FaroClient newClient() {
+    ClientSettings defaults = ClientSettings.DEFAULTS;
+    ClientSettings settings =
+        new ClientSettings(
+            WRITE_BUFFER_BYTES,
+            READ_BUFFER_BYTES,
+            2 << 10,
+            defaults.writeTimeout(),
+            defaults.readTimeout(),
+            defaults.requestTimeout(),
+            getReplication());
     return new FaroClient(
-        clientProcess, clientHost, clientProcess.newEventLoop("client"), SETTINGS);
+        clientProcess, clientHost, clientProcess.newEventLoop("client"), settings);
   }
 
   /** Records each stream of a read as a line of {@code partition/attempt:hex}. */

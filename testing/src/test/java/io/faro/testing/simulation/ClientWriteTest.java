@@ -294,7 +294,7 @@ class ClientWriteTest extends ClientTestBase {
       }
       scheduler.runFor(Duration.ofMillis(200));
     }
-    assertThat(clientHost.getAllocatedBytes()).isLessThanOrEqualTo(SETTINGS.writeBufferBytes());
+    assertThat(clientHost.getAllocatedBytes()).isLessThanOrEqualTo(WRITE_BUFFER_BYTES);
     assertThat(listHolderIds()).isEmpty();
 
     CompletableFuture<MapCommit> commit = writer.commit();
@@ -332,8 +332,8 @@ class ClientWriteTest extends ClientTestBase {
     LongStream.range(0, 30).forEach(attemptId -> commitAttempt(attemptId, 700));
 
     assertThat(listHolderIds().size()).isGreaterThan(7);
-    assertThat(LocationHint.usesSplitLevel(commits.get(29).locationHint(), 2)).isTrue();
-    assertThat(LocationHint.usesSplitLevel(commits.get(29).locationHint(), 3)).isFalse();
+    assertThat(LocationHint.usesSplitLevel(commits.get(29).locationHint(), 3)).isTrue();
+    assertThat(LocationHint.usesSplitLevel(commits.get(29).locationHint(), 4)).isFalse();
     assertComplete(startRead(newOtherClient()), Duration.ofSeconds(2));
   }
 

@@ -1,0 +1,48 @@
+package io.faro.testing.endtoend;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.client.ClientOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Compiles and runs the example of docs/java-client.md. */
+class ClientExampleIT extends EndToEndTestBase {
+  @Test
+  void theExamplePrintsWhatItsPageShows(@TempDir Path directory)
+      throws IOException, InterruptedException {
+    String page = Files.readString(Path.of("..", "docs", "java-client.md"));
+    Path source =
+        Files.writeString(directory.resolve("ShuffleExample.java"), extractCodeBlock(page, "java"));
+    Map<String, String> properties = cluster.getClientProperties();
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                source.toString(),
+                properties.get(ClientOptions.COORDINATORS.key()),
+                properties.get(ClientOptions.CREDENTIAL_FILE.key()))
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      assertThat(process.waitFor()).as(output).isZero();
+      assertThat(output.lines().filter(line -> line.startsWith("partition ")))
+          .containsExactlyElementsOf(extractCodeBlock(page, "text").lines().toList());
+    } finally {
+      process.destroyForcibly();
+    }
+  }
+
+  private static String extractCodeBlock(String page, String language) {
+    String opening = "```" + language + "\n";
+    int start = page.indexOf(opening) + opening.length();
+    return page.substring(start, page.indexOf("```", start));
+  }
+}
