@@ -39,8 +39,9 @@
     <!-- The oldest supported Spark, which the plugin is compiled against. -->
     <spark.version>3.5.9</spark.version>
     <protobuf.version>4.36.2</protobuf.version>
-    <!-- FutureReturnValueIgnored reports every callback registration in asynchronous code. -->
-    <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF -XepOpt:NullAway:AnnotatedPackages=io.faro -XepOpt:NullAway:UnannotatedSubPackages=io.faro.[a-z]+.proto</errorprone.arguments>
+    <!-- FutureReturnValueIgnored reports every callback registration in asynchronous code, and
+         CanonicalDuration would rewrite the 120 s of the guarantees as 2 minutes. -->
+    <errorprone.arguments>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:FutureReturnValueIgnored:OFF -Xep:CanonicalDuration:OFF -XepOpt:NullAway:AnnotatedPackages=io.faro -XepOpt:NullAway:UnannotatedSubPackages=io.faro.[a-z]+.proto</errorprone.arguments>
   </properties>
 
   <dependencyManagement>

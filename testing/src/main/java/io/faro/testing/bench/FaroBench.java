@@ -12,6 +12,7 @@ import io.faro.testing.faults.CheckHistoryScenario;
 import io.faro.testing.faults.FaultsScenario;
 import io.faro.testing.faults.RecordLoadScenario;
 import io.faro.testing.harness.ThrottledServerCommand;
+import io.faro.testing.simulation.SimulationScenario;
 import java.time.Duration;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
       FaultsScenario.class,
       RecordLoadScenario.class,
       CheckHistoryScenario.class,
+      SimulationScenario.class,
       CommandLine.HelpCommand.class,
     })
 public final class FaroBench {

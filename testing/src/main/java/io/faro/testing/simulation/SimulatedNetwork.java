@@ -5,12 +5,10 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.transport.net.ByteStream;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.StreamHandler;
-import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledHeapByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -87,7 +85,7 @@ final class SimulatedNetwork {
 
     /** Returns the bytes of the buffers that were allocated and not released. */
     long getAllocatedBytes() {
-      return allocator.allocatedBytes;
+      return allocator.getAllocatedBytes();
     }
 
     @Override
@@ -250,38 +248,6 @@ final class SimulatedNetwork {
         outbound.remove().run();
       }
       scheduleDelivery();
-    }
-  }
-
-  /** Allocates on the heap, counts unreleased bytes and overwrites released buffers. */
-  private static final class CountingAllocator extends AbstractByteBufAllocator {
-    long allocatedBytes;
-
-    @Override
-    protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
-      allocatedBytes += initialCapacity;
-      return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
-        @Override
-        protected void freeArray(byte[] array) {
-          Arrays.fill(array, (byte) 0xDD);
-        }
-
-        @Override
-        protected void deallocate() {
-          allocatedBytes -= initialCapacity;
-          super.deallocate();
-        }
-      };
-    }
-
-    @Override
-    protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
-      return newHeapBuffer(initialCapacity, maxCapacity);
-    }
-
-    @Override
-    public boolean isDirectBufferPooled() {
-      return false;
     }
   }
 }

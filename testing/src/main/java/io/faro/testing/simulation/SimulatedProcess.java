@@ -35,6 +35,7 @@ final class SimulatedProcess implements Platform {
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private boolean alive = true;
   private boolean paused;
+  private boolean disksHung;
 
   SimulatedProcess(Scheduler scheduler, String name) {
     this.scheduler = scheduler;
@@ -59,8 +60,14 @@ final class SimulatedProcess implements Platform {
     paused = true;
   }
 
+  /** Blocks the disk threads until {@link #resume}. */
+  void hangDisks() {
+    disksHung = true;
+  }
+
   void resume() {
     paused = false;
+    disksHung = false;
     deferredTasks.forEach(task -> scheduler.schedule(Duration.ZERO, task));
     deferredTasks.clear();
   }
@@ -148,7 +155,7 @@ final class SimulatedProcess implements Platform {
       if (!alive) {
         return;
       }
-      if (paused) {
+      if (paused || (disksHung && maxDelay.equals(MAX_DISK_DELAY))) {
         deferredTasks.add(() -> runTask(task));
         return;
       }

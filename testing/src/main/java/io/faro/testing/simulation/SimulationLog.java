@@ -26,7 +26,15 @@ final class SimulationLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     root.detachAndStopAllAppenders();
     root.addAppender(appender);
     root.setLevel(Level.OFF);
-    root.getLoggerContext().getLogger("io.faro").setLevel(level);
+    setLevel(level);
+  }
+
+  /** Sets the level of Faro's loggers, and returns a task that restores the previous one. */
+  static Runnable setLevel(Level level) {
+    Logger logger = (Logger) LoggerFactory.getLogger("io.faro");
+    Level previousLevel = logger.getLevel();
+    logger.setLevel(level);
+    return () -> logger.setLevel(previousLevel);
   }
 
   static void setSource(long timeNanos, String processName) {

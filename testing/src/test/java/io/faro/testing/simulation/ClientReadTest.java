@@ -181,7 +181,9 @@ class ClientReadTest extends ClientTestBase {
     commitAttempt(1, 500);
     Predicate<ByteBuffer> isOfAttemptOne = block -> BlockFormat.getAttemptId(block, 0) == 1;
     getServer(1).isOmittedFromFetch = isOfAttemptOne;
-    getServer(2).blocks.stream().filter(isOfAttemptOne).forEach(block -> block.array()[0] ^= 1);
+    getServer(2).blocks.stream()
+        .filter(isOfAttemptOne)
+        .forEach(block -> block.put(0, (byte) (block.get(0) ^ 1)));
 
     assertThat(
             awaitFailure(startRead(client).result, Duration.ofSeconds(5), DataLossException.class)

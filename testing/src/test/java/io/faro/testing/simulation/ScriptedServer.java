@@ -192,7 +192,7 @@ final class ScriptedServer {
         matchCount++;
         if (inlineBlocks.readableBytes() + block.capacity() <= request.getMaxInlineBytes()
             && !isOmittedFromFetch.test(block)) {
-          inlineBlocks.writeBytes(block.array());
+          inlineBlocks.writeBytes(block.duplicate().clear());
         } else {
           entries.add(
               index,
