@@ -2,15 +2,19 @@ package io.faro.jobs;
 
 import io.faro.testing.load.JobOutcome;
 import io.faro.testing.load.JobSpec;
+import io.faro.testing.spark.SparkEngine.Submission;
 import java.io.Serializable;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.util.LongAccumulator;
 import scala.Tuple2;
@@ -25,9 +29,23 @@ final class BenchmarkJob implements DriverJob {
   /** The result of a reduce task whose input was wrong. The others return their byte count. */
   private static final long WRONG_ANSWER = -1;
 
+  private static final Queue<RDD<?>> retainedShuffles = new ConcurrentLinkedQueue<>();
+
+  /** Deletes the retained shuffles. */
+  static final class Cleanup implements DriverJob {
+    @Override
+    public Serializable run(SparkSession session, Serializable argument) {
+      for (RDD<?> rdd = retainedShuffles.poll(); rdd != null; rdd = retainedShuffles.poll()) {
+        rdd.cleanShuffleDependencies(true);
+      }
+      return true;
+    }
+  }
+
   @Override
   public Serializable run(SparkSession session, Serializable argument) throws Exception {
-    JobSpec job = (JobSpec) argument;
+    Submission submission = (Submission) argument;
+    JobSpec job = submission.job();
     BenchmarkRecords.checkLimits(job);
     JavaSparkContext context = JavaSparkContext.fromSparkContext(session.sparkContext());
     LongAccumulator successfulMaps = context.sc().longAccumulator();
@@ -58,7 +76,11 @@ final class BenchmarkJob implements DriverJob {
           results.stream().mapToLong(result -> Math.max(result, 0)).sum(),
           null);
     } finally {
-      shuffled.rdd().cleanShuffleDependencies(false);
+      if (submission.retainsShuffle()) {
+        retainedShuffles.add(shuffled.rdd());
+      } else {
+        shuffled.rdd().cleanShuffleDependencies(false);
+      }
     }
   }
 

@@ -104,7 +104,7 @@ public final class ThroughputScenario extends Scenario {
     try (BenchCluster cluster = clusterOptions.openCluster();
         Engine engine =
             engineOptions.openEngine(
-                cluster, new FaroEngine.Topology(1, clientCount, clientCount))) {
+                cluster, new FaroEngine.Topology(1, clientCount, clientCount), taskSlotCount)) {
       for (int index = -shape.warmUpRunCount; index < measuredRunCount; index++) {
         Run run = measureRun(cluster, engine);
         report.addJobs(run.jobs());

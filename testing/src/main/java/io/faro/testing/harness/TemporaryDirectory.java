@@ -15,7 +15,7 @@ public final class TemporaryDirectory implements AutoCloseable {
 
   private final Path path;
 
-  TemporaryDirectory() throws IOException {
+  public TemporaryDirectory() throws IOException {
     this.path = Files.createTempDirectory("faro-bench-");
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
@@ -29,7 +29,7 @@ public final class TemporaryDirectory implements AutoCloseable {
     }
   }
 
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 

@@ -36,7 +36,11 @@ public final class SparkDriver implements AutoCloseable {
   public SparkDriver(SparkSetup setup, Path directory) throws IOException {
     Path workingDirectory = Files.createDirectories(directory).toAbsolutePath();
     logFile = workingDirectory.resolve("driver.log");
-    process = setup.createProcessBuilder(workingDirectory).redirectError(logFile.toFile()).start();
+    process =
+        setup
+            .createProcessBuilder(workingDirectory, "io.faro.jobs.DriverMain")
+            .redirectError(logFile.toFile())
+            .start();
     requests = new ObjectOutputStream(process.getOutputStream());
     send(setup.createProperties(workingDirectory));
     Thread receiver = new Thread(this::receiveResponses, "spark-driver-responses");

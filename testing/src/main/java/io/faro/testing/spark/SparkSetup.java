@@ -62,10 +62,18 @@ public final class SparkSetup {
     return Path.of(System.getProperty("faro.home", "."));
   }
 
-  /** Adds Faro's plugin and the {@code spark.properties} of a cluster. */
-  public SparkSetup addFaroPlugin(Path propertiesFile) throws IOException {
-    return addClassPath(getProjectDirectory().resolve("spark/target/faro-spark.jar"))
-        .loadProperties(propertiesFile);
+  /** Adds Faro's plugin, with the options of a Faro client. */
+  public SparkSetup addFaroPlugin(Map<String, String> clientOptions) {
+    setProperty("spark.shuffle.manager", "io.faro.spark.FaroShuffleManager");
+    setProperty("spark.shuffle.sort.io.plugin.class", "io.faro.spark.FaroShuffleDataIO");
+    setProperty("spark.shuffle.reduceLocality.enabled", "false");
+    setProperty("spark.sql.adaptive.localShuffleReader.enabled", "false");
+    clientOptions.forEach((key, value) -> setProperty("spark.faro." + key, value));
+    return addClassPath(getProjectDirectory().resolve("spark/target/faro-spark.jar"));
+  }
+
+  boolean hasShuffleManager() {
+    return properties.containsKey("spark.shuffle.manager");
   }
 
   /** Adds a jar or directory to the class paths of the driver and the executors. */
@@ -113,7 +121,9 @@ public final class SparkSetup {
     return result;
   }
 
-  ProcessBuilder createProcessBuilder(Path directory) throws IOException {
+  /** Returns the command of a JVM with Spark's class path that runs in {@code directory}. */
+  public ProcessBuilder createProcessBuilder(Path directory, String mainClass, String... arguments)
+      throws IOException {
     Path jarDirectory = sparkHome.resolve("jars");
     if (!Files.isDirectory(jarDirectory)) {
       throw new IOException(jarDirectory + " does not exist; 'mvn package' creates it");
@@ -130,7 +140,8 @@ public final class SparkSetup {
     command.addAll(jvmOptions);
     command.add("-cp");
     command.add(joinClassPath() + File.pathSeparator + jarDirectory + File.separator + "*");
-    command.add("io.faro.jobs.DriverMain");
+    command.add(mainClass);
+    command.addAll(List.of(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
     Map<String, String> environment = builder.environment();
     environment.put("SPARK_HOME", sparkHome.toString());

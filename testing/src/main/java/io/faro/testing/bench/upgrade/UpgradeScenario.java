@@ -50,6 +50,10 @@ import picocli.CommandLine.Option;
     })
 public final class UpgradeScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeScenario.class);
+
+  /** Tasks spend their compute time asleep, and must not queue behind each other. */
+  private static final int SPARK_SLOT_COUNT = 512;
+
   private static final int MAX_CLIENT_COUNT = 8;
   private static final int BURST_JOB_COUNT = 8;
   private static final int BURST_TASK_COUNT = 32;
@@ -116,7 +120,8 @@ public final class UpgradeScenario extends Scenario {
     try (BenchCluster cluster = clusterOptions.openCluster()) {
       int serverCount = cluster.getStatus().getServersCount();
       int applicationCount = (int) Math.ceil(applicationsPerServer * serverCount / shardCount);
-      try (Engine engine = engineOptions.openEngine(cluster, createTopology(applicationCount))) {
+      try (Engine engine =
+          engineOptions.openEngine(cluster, createTopology(applicationCount), SPARK_SLOT_COUNT)) {
         recording = recordRun(cluster, engine, serverCount);
       }
     }

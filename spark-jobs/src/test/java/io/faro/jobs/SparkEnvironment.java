@@ -1,0 +1,105 @@
+package io.faro.jobs;
+
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
+import io.faro.cli.local.LocalNode;
+import io.faro.testing.harness.TemporaryDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+
+/**
+ * The processes that all tests share: a Faro cluster and one JVM with the shaded plugin for each
+ * Spark release. The JVMs log to {@code target/spark-logs}.
+ */
+final class SparkEnvironment implements AutoCloseable {
+  static final int SERVER_COUNT = 3;
+
+  private final TemporaryDirectory directory = new TemporaryDirectory();
+  private final LocalCluster cluster;
+  private final Map<Integer, RemoteSpark> sparkByVersion = new HashMap<>();
+
+  private SparkEnvironment() throws IOException, InterruptedException {
+    cluster =
+        LocalCluster.start(
+            LocalClusterSpec.builder(directory.getPath().resolve("cluster"))
+                .serverCount(SERVER_COUNT)
+                .build());
+  }
+
+  /** Returns the JVM of Spark 3 or 4. */
+  RemoteSpark getSpark(int majorVersion) throws IOException {
+    if (!sparkByVersion.containsKey(majorVersion)) {
+      sparkByVersion.put(
+          majorVersion,
+          new RemoteSpark(
+              RemoteSpark.createSetup(majorVersion).addFaroPlugin(cluster.getClientProperties()),
+              Path.of("target", "spark-logs", "spark-" + majorVersion)));
+    }
+    return sparkByVersion.get(majorVersion);
+  }
+
+  Path createDirectory() throws IOException {
+    return Files.createTempDirectory(directory.getPath(), null);
+  }
+
+  String readClientCredential() throws IOException {
+    return Files.readString(Path.of(cluster.getClientProperties().get("credential-file"))).strip();
+  }
+
+  /** Sends SIGKILL to a server, which stays down until {@link #restartServers}. */
+  void killServer(int index) {
+    cluster.getServers().get(index).hold();
+    cluster.getServers().get(index).kill();
+  }
+
+  void restartServers() throws IOException, InterruptedException {
+    cluster.getServers().forEach(LocalNode::release);
+    cluster.awaitServing();
+  }
+
+  /** Kills every server and restarts it with empty disks. */
+  void eraseServers() throws IOException, InterruptedException {
+    for (int index = 0; index < cluster.getServers().size(); index++) {
+      killServer(index);
+      for (Path dataDirectory : cluster.getServers().get(index).getDataDirectories()) {
+        try (Stream<Path> paths = Files.walk(dataDirectory)) {
+          for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
+            Files.delete(path);
+          }
+        }
+      }
+    }
+    restartServers();
+  }
+
+  @Override
+  public void close() {
+    sparkByVersion.values().forEach(RemoteSpark::close);
+    cluster.close();
+    directory.close();
+  }
+
+  /** Supplies the environment as a parameter, and closes it after the last test. */
+  static final class Resolver implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == SparkEnvironment.class;
+    }
+
+    @Override
+    public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .getOrComputeIfAbsent(SparkEnvironment.class);
+    }
+  }
+}

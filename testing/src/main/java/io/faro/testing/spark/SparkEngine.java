@@ -1,0 +1,69 @@
+package io.faro.testing.spark;
+
+import io.faro.testing.load.Engine;
+import io.faro.testing.load.JobOutcome;
+import io.faro.testing.load.JobSpec;
+import java.io.IOException;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+
+/** Runs jobs in one Spark application, with any shuffle manager. */
+public final class SparkEngine implements Engine {
+  private static final int WARM_UP_JOB_COUNT = 20;
+  private static final int WARM_UP_TIMEOUT_MINUTES = 5;
+
+  /** The argument of {@code BenchmarkJob}. */
+  public record Submission(JobSpec job, boolean retainsShuffle) implements Serializable {}
+
+  private final SparkDriver driver;
+
+  private SparkEngine(SparkDriver driver) {
+    this.driver = driver;
+  }
+
+  /** Starts the application, and returns when it has run some small jobs. */
+  static SparkEngine open(SparkSetup setup, Path directory) throws IOException {
+    SparkEngine engine = new SparkEngine(new SparkDriver(setup, directory));
+    try {
+      for (int index = 0; index < WARM_UP_JOB_COUNT; index++) {
+        engine
+            .runJob(JobSpec.ofUniform(index, 16, 16, 1_000_000, 16))
+            .orTimeout(WARM_UP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+            .join();
+      }
+      return engine;
+    } catch (CompletionException e) {
+      engine.close();
+      throw new IOException("Spark cannot run a job: " + e.getCause(), e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<JobOutcome> runJob(JobSpec job) {
+    return driver.submitJob("BenchmarkJob", new Submission(job, false), JobOutcome.class);
+  }
+
+  @Override
+  public CompletableFuture<JobOutcome> runRetainedJob(JobSpec job) {
+    return driver.submitJob("BenchmarkJob", new Submission(job, true), JobOutcome.class);
+  }
+
+  @Override
+  public void deleteRetainedShuffles() {
+    driver.submitJob("BenchmarkJob$Cleanup", true, Boolean.class).join();
+  }
+
+  @Override
+  public Duration getCpuTime() {
+    return driver.getCpuTime();
+  }
+
+  @Override
+  public void close() {
+    driver.close();
+  }
+}
