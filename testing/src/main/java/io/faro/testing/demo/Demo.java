@@ -1,7 +1,7 @@
 package io.faro.testing.demo;
 
-import io.faro.cli.admin.AdminClient;
 import ch.qos.logback.classic.Level;
+import io.faro.cli.admin.AdminClient;
 import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
