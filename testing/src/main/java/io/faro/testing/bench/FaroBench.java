@@ -3,7 +3,6 @@ package io.faro.testing.bench;
 import ch.qos.logback.classic.Level;
 import ch.qos.logback.classic.Logger;
 import io.faro.cli.config.Logging;
-import io.faro.cli.supervisor.Supervisor;
 import io.faro.core.Address;
 import io.faro.core.config.Values;
 import io.faro.testing.bench.upgrade.MergeCommand;
@@ -14,6 +13,7 @@ import io.faro.testing.faults.RecordLoadScenario;
 import io.faro.testing.harness.ThrottledServerCommand;
 import io.faro.testing.simulation.SimulationScenario;
 import java.time.Duration;
+import java.util.List;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -50,7 +50,10 @@ public final class FaroBench {
 
   public static void main(String[] arguments) {
     Logging.configure(Level.INFO);
-    ((Logger) LoggerFactory.getLogger(Supervisor.class)).setLevel(Level.WARN);
+    // At INFO these report each restart once for every process or application.
+    for (String name : List.of("io.faro.cli.supervisor", "io.faro.client")) {
+      ((Logger) LoggerFactory.getLogger(name)).setLevel(Level.WARN);
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 

@@ -4,6 +4,8 @@ import io.faro.core.Hashing;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.harness.Polling;
+import io.faro.testing.harness.ServiceOptions;
+import io.faro.testing.harness.ShuffleService;
 import io.faro.testing.load.Engine;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobRecord;
@@ -34,6 +36,9 @@ import picocli.CommandLine.Option;
 public final class ThroughputScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(ThroughputScenario.class);
   private static final Duration DELETION_TIMEOUT = Duration.ofMinutes(2);
+
+  /** The next run starts when the servers store at most this much of the earlier ones. */
+  private static final long MAX_RESIDUAL_BYTES = 100_000_000;
 
   private enum Shape {
     LARGE(5_000_000_000L, 200, 1, 3),
@@ -68,6 +73,7 @@ public final class ThroughputScenario extends Scenario {
       double flushedGigabytes) {}
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "2g");
+  @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin private EngineOptions engineOptions = new EngineOptions();
 
   @Option(
@@ -101,18 +107,18 @@ public final class ThroughputScenario extends Scenario {
     report.put("shape", shape.name().toLowerCase(Locale.ROOT));
     engineOptions.describeEngine(report);
     List<Run> runs = new ArrayList<>();
-    try (BenchCluster cluster = clusterOptions.openCluster();
+    try (ShuffleService service = serviceOptions.openService(clusterOptions);
         Engine engine =
             engineOptions.openEngine(
-                cluster, new FaroEngine.Topology(1, clientCount, clientCount), taskSlotCount)) {
+                service, new FaroEngine.Topology(1, clientCount, clientCount), taskSlotCount)) {
       for (int index = -shape.warmUpRunCount; index < measuredRunCount; index++) {
-        Run run = measureRun(cluster, engine);
+        Run run = measureRun(service, engine);
         report.addJobs(run.jobs());
         LOG.info(
             "{}: {} s, {} server CPU-s, {} client CPU-s",
             index < 0 ? "Warm-up" : "Run",
             Report.roundValue(run.seconds()),
-            run.serverCpuSeconds(),
+            Math.round(run.serverCpuSeconds() * 100) / 100.0,
             run.clientCpuSeconds());
         if (index >= 0) {
           runs.add(run);
@@ -122,11 +128,10 @@ public final class ThroughputScenario extends Scenario {
     reportRuns(runs, report);
   }
 
-  private Run measureRun(BenchCluster cluster, Engine engine)
+  private Run measureRun(ShuffleService service, Engine engine)
       throws InterruptedException, TimeoutException {
-    long startFlushedBytes = sumFlushedBytes(cluster);
-    long startStoredBytes = sumStoredBytes(cluster);
-    Duration startServerCpu = cluster.isLocal() ? cluster.getServerCpuTime() : Duration.ZERO;
+    double startFlushedGigabytes = sumFlushedGigabytes(service);
+    double startServerCpuSeconds = service.getServerCpuSeconds();
     Duration startClientCpu = engine.getCpuTime();
     long startNanos = System.nanoTime();
     List<JobRecord> jobs = new ArrayList<>();
@@ -141,7 +146,9 @@ public final class ThroughputScenario extends Scenario {
       jobs.add(JobRecord.measureJob(job, System.nanoTime(), engine.runRetainedJob(job)).join());
     }
     Duration clientCpu = engine.getCpuTime().minus(startClientCpu);
-    cluster.callServers(Methods.FLUSH);
+    if (service instanceof BenchCluster cluster) {
+      cluster.callServers(Methods.FLUSH);
+    }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
     Run run =
         new Run(
@@ -151,17 +158,17 @@ public final class ThroughputScenario extends Scenario {
                     .sum()
                 / 1e9,
             seconds,
-            cluster.isLocal()
-                ? cluster.getServerCpuTime().minus(startServerCpu).toMillis() / 1000.0
-                : Double.NaN,
+            service.getServerCpuSeconds() - startServerCpuSeconds,
             clientCpu.toMillis() / 1000.0,
-            (sumFlushedBytes(cluster) - startFlushedBytes) / 1e9);
+            sumFlushedGigabytes(service) - startFlushedGigabytes);
     engine.deleteRetainedShuffles();
-    if (cluster.isLocal() && engine instanceof FaroEngine) {
+    if (service instanceof BenchCluster cluster
+        && cluster.isLocal()
+        && engine instanceof FaroEngine) {
       Polling.waitUntil(
           "the deletion of the shuffle",
           DELETION_TIMEOUT,
-          () -> sumStoredBytes(cluster) - startStoredBytes <= run.gigabytes() * 1e9 / 10);
+          () -> sumStoredBytes(cluster) <= MAX_RESIDUAL_BYTES);
     }
     return run;
   }
@@ -200,8 +207,10 @@ public final class ThroughputScenario extends Scenario {
     return new Percentiles(runs.stream().mapToDouble(getter)).getPercentile(50);
   }
 
-  private static long sumFlushedBytes(BenchCluster cluster) {
-    return cluster.getServerLoads().stream().mapToLong(ServerLoad::getFlushedBytes).sum();
+  private static double sumFlushedGigabytes(ShuffleService service) {
+    return service instanceof BenchCluster cluster
+        ? cluster.getServerLoads().stream().mapToLong(ServerLoad::getFlushedBytes).sum() / 1e9
+        : Double.NaN;
   }
 
   private static long sumStoredBytes(BenchCluster cluster) {

@@ -21,7 +21,6 @@ import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -34,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The cluster of a scenario: processes that it started, or a running cluster. Thread-safe. */
-public final class BenchCluster implements AutoCloseable {
+public final class BenchCluster implements ShuffleService {
   private static final Logger LOG = LoggerFactory.getLogger(BenchCluster.class);
 
   /** It outlasts the flush of a full buffer. */
@@ -98,14 +97,19 @@ public final class BenchCluster implements AutoCloseable {
     return new BenchCluster(scratchDirectory, null, properties, keyRing);
   }
 
-  /** Returns the options that a client connects with, as a new mutable map. */
+  @Override
+  public int getServerCount() {
+    return getStatus().getServersCount();
+  }
+
+  @Override
   public Map<String, String> getClientProperties() {
     return new LinkedHashMap<>(clientProperties);
   }
 
-  /** Returns a new directory that is deleted with this object. */
+  @Override
   public Path createScratchDirectory() throws IOException {
-    return Files.createTempDirectory(scratchDirectory.getPath(), null);
+    return scratchDirectory.createSubdirectory();
   }
 
   public boolean isLocal() {
@@ -151,14 +155,11 @@ public final class BenchCluster implements AutoCloseable {
     return callServers(Methods.GET_LOAD);
   }
 
-  /** Returns the total CPU time of the current server processes. */
-  public Duration getServerCpuTime() {
-    Duration total = Duration.ZERO;
-    for (LocalNode server : getLocalCluster().getServers()) {
-      ProcessHandle process = ProcessHandle.of(server.getPid().orElseThrow()).orElseThrow();
-      total = total.plus(process.info().totalCpuDuration().orElseThrow());
-    }
-    return total;
+  @Override
+  public double getServerCpuSeconds() {
+    List<LocalNode> servers = localCluster == null ? List.of() : localCluster.getServers();
+    return ShuffleService.sumCpuSeconds(
+        servers.stream().map(server -> server.getPid().orElseThrow()).toList());
   }
 
   public int getServerId(LocalNode server) {

@@ -91,6 +91,10 @@ public final class ClusterOptions {
     return coordinators == null;
   }
 
+  int getServerCount() {
+    return serverCount;
+  }
+
   public Duration getRestartDelay() {
     return restartDelay;
   }

@@ -29,6 +29,10 @@ public final class TemporaryDirectory implements AutoCloseable {
     }
   }
 
+  Path createSubdirectory() throws IOException {
+    return Files.createTempDirectory(path, null);
+  }
+
   public Path getPath() {
     return path;
   }

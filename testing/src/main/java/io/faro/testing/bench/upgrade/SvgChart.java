@@ -13,7 +13,11 @@ final class SvgChart {
   private static final int TOP = 72;
   private static final int PANEL_HEIGHT = 116;
   private static final int PANEL_PITCH = 154;
-  private static final int LEGEND_PITCH = 130;
+  private static final int LEGEND_PITCH = 150;
+
+  /** Points that are further apart are not connected. */
+  private static final int MAX_LINE_GAP = 30;
+
   private static final List<String> COLORS = List.of("#1f66b3", "#d9730d");
 
   record Point(double seconds, double value) {}
@@ -89,9 +93,15 @@ final class SvgChart {
       int legendX = RIGHT - (panel.series().size() - index) * LEGEND_PITCH;
       appendLine("<path d='M%d %dh16' stroke='%s' stroke-width='3'/>", legendX, top - 14, color);
       appendLine("<text x='%d' y='%d'>%s</text>", legendX + 22, top - 10, series.label());
-      appendLine("<polyline fill='none' stroke='%s' stroke-width='1.4' points='", color);
+      appendLine("<path fill='none' stroke='%s' stroke-width='1.4' d='", color);
+      double previousX = Double.NEGATIVE_INFINITY;
       for (Point point : series.points()) {
-        appendLine("%.1f,%.1f", toX(point.seconds()), top + (max - point.value()) * scale);
+        if (point.seconds() <= durationSeconds) {
+          double x = toX(point.seconds());
+          String command = x - previousX > MAX_LINE_GAP ? "M" : "L";
+          appendLine("%s%.1f %.1f", command, x, top + (max - point.value()) * scale);
+          previousX = x;
+        }
       }
       appendLine("'/>");
     }

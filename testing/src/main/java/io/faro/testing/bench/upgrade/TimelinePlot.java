@@ -31,11 +31,7 @@ final class TimelinePlot {
   TimelinePlot(Interval undisturbed, Fleet fleet) {
     this.fleet = fleet;
     this.startEpochMillis = undisturbed.startEpochMillis();
-    long endEpochMillis =
-        fleet.samples().stream()
-            .mapToLong(FleetSample::epochMillis)
-            .reduce(fleet.upgrade().endEpochMillis(), Math::max);
-    this.durationSeconds = toSeconds(endEpochMillis);
+    this.durationSeconds = toSeconds(fleet.upgrade().endEpochMillis());
   }
 
   String renderSvg(List<JobDelay> delays) {
@@ -67,7 +63,7 @@ final class TimelinePlot {
                     selectValues("fleet mean", sample -> 100 * sample.meanDirtyFraction()),
                     selectValues("fullest server", sample -> 100 * sample.maxDirtyFraction()))),
             new Panel(
-                "Job delay against an undisturbed run of the same job (s), at its end",
+                "Job delay against an undisturbed run of the same job (s), at its arrival",
                 0.5,
                 List.of(
                     computeDelays("median", delays, 50), computeDelays("maximum", delays, 100))));
@@ -105,7 +101,7 @@ final class TimelinePlot {
             .collect(
                 Collectors.groupingBy(
                     delay ->
-                        Math.round(toSeconds(delay.job().computeEndEpochMillis()) / bucketSeconds),
+                        Math.round(toSeconds(delay.job().arrivalEpochMillis()) / bucketSeconds),
                     TreeMap::new,
                     Collectors.toList()));
     List<Point> points = new ArrayList<>();

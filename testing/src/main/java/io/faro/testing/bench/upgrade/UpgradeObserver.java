@@ -5,9 +5,8 @@ import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.FleetSample;
 import io.faro.testing.harness.FleetSampler;
-import io.faro.transport.AdminMethods;
+import io.faro.testing.harness.ShuffleService;
 import io.faro.transport.proto.ClusterStatus;
-import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeWave;
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class UpgradeObserver {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeObserver.class);
 
-  private final BenchCluster cluster;
+  private final ShuffleService service;
   private final boolean samplesFleet;
   private final long earlierUpgradeId;
   private final FleetSampler sampler = new FleetSampler();
@@ -33,21 +32,27 @@ final class UpgradeObserver {
   private UpgradeStatus upgrade = UpgradeStatus.getDefaultInstance();
 
   /** Without {@code samplesFleet}, it only requests the upgrade's status, which is much smaller. */
-  UpgradeObserver(BenchCluster cluster, boolean samplesFleet) {
-    this.cluster = cluster;
+  UpgradeObserver(ShuffleService service, boolean samplesFleet) {
+    this.service = service;
     this.samplesFleet = samplesFleet;
-    this.earlierUpgradeId = fetchUpgrade().getUpgradeId();
+    this.earlierUpgradeId =
+        service instanceof BenchCluster cluster
+            ? cluster.getAdminClient().getUpgrade().getUpgradeId()
+            : 0;
   }
 
   /** Requests the current state. A failure leaves a gap, as during a coordinator failover. */
   void pollCluster() {
+    if (!(service instanceof BenchCluster cluster)) {
+      return;
+    }
     try {
       if (samplesFleet) {
         ClusterStatus status = cluster.getStatus();
         recordSample(sampler.takeSample(status));
         recordUpgrade(status.getUpgrade());
       } else {
-        recordUpgrade(fetchUpgrade());
+        recordUpgrade(cluster.getAdminClient().getUpgrade());
       }
     } catch (RuntimeException e) {
       LOG.warn("Cannot get the cluster status: {}", e.toString());
@@ -88,10 +93,6 @@ final class UpgradeObserver {
         serverCount,
         waves,
         List.copyOf(samples));
-  }
-
-  private UpgradeStatus fetchUpgrade() {
-    return cluster.callAdmin(AdminMethods.GET_UPGRADE, Empty.getDefaultInstance());
   }
 
   private synchronized void recordSample(FleetSample sample) {

@@ -14,6 +14,8 @@ import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.harness.Polling;
+import io.faro.testing.harness.ServiceOptions;
+import io.faro.testing.harness.ShuffleService;
 import io.faro.testing.load.Engine;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobMix;
@@ -60,6 +62,7 @@ public final class UpgradeScenario extends Scenario {
   private static final double FULL_DIRTY_FRACTION = 0.8;
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofSmallProfile(20);
+  @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin private EngineOptions engineOptions = new EngineOptions();
   @Mixin private UpgradeTrigger trigger = new UpgradeTrigger();
 
@@ -117,12 +120,15 @@ public final class UpgradeScenario extends Scenario {
       throw newUsageException("--shard-count needs --start-time and --coordinators");
     }
     UpgradeRecording recording;
-    try (BenchCluster cluster = clusterOptions.openCluster()) {
-      int serverCount = cluster.getStatus().getServersCount();
+    try (ShuffleService service = serviceOptions.openService(clusterOptions)) {
+      if (!(service instanceof BenchCluster) && !trigger.hasCommand()) {
+        throw newUsageException("--other-service needs --upgrade-command");
+      }
+      int serverCount = service.getServerCount();
       int applicationCount = (int) Math.ceil(applicationsPerServer * serverCount / shardCount);
       try (Engine engine =
-          engineOptions.openEngine(cluster, createTopology(applicationCount), SPARK_SLOT_COUNT)) {
-        recording = recordRun(cluster, engine, serverCount);
+          engineOptions.openEngine(service, createTopology(applicationCount), SPARK_SLOT_COUNT)) {
+        recording = recordRun(service, engine, serverCount);
       }
     }
     if (outputFile != null) {
@@ -137,7 +143,7 @@ public final class UpgradeScenario extends Scenario {
     return new FaroEngine.Topology(applicationCount, clientCount, Math.min(2, clientCount));
   }
 
-  private UpgradeRecording recordRun(BenchCluster cluster, Engine engine, int serverCount)
+  private UpgradeRecording recordRun(ShuffleService service, Engine engine, int serverCount)
       throws Exception {
     JobMix mix =
         new JobMix(
@@ -146,7 +152,7 @@ public final class UpgradeScenario extends Scenario {
                 megabytesPerSecondPerServer * 1e6 * serverCount,
                 jobsPerSecondPerServer * serverCount)
             .getShard(shardIndex, shardCount);
-    UpgradeObserver observer = new UpgradeObserver(cluster, shardIndex == 0);
+    UpgradeObserver observer = new UpgradeObserver(service, shardIndex == 0);
     long startMillis =
         startEpochSecond == null ? System.currentTimeMillis() : startEpochSecond * 1000;
     long measuredMillis = startMillis + warmUp.toMillis();
@@ -179,7 +185,7 @@ public final class UpgradeScenario extends Scenario {
                     "full buffers or the end of the burst",
                     Duration.ofHours(1),
                     () -> burst.isDone() || observer.getMeanDirtyFraction() >= FULL_DIRTY_FRACTION);
-                return trigger.runUpgrade(cluster, observer, serverCount, shardIndex == 0);
+                return trigger.runUpgrade(service, observer, serverCount, shardIndex == 0);
               },
               upgradeDelayMillis,
               MILLISECONDS);

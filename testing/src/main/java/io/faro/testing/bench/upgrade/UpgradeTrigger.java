@@ -3,6 +3,7 @@ package io.faro.testing.bench.upgrade;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.Polling;
+import io.faro.testing.harness.ShuffleService;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.StartUpgradeRequest;
 import java.io.IOException;
@@ -37,16 +38,20 @@ final class UpgradeTrigger {
   @Option(names = "--upgrade-timeout", description = "The longest time that the upgrade may take.")
   private Duration timeout = Duration.ofHours(1);
 
+  boolean hasCommand() {
+    return command != null;
+  }
+
   /** Starts the upgrade if {@code startsUpgrade} is set, and waits for its end. */
   Result runUpgrade(
-      BenchCluster cluster, UpgradeObserver observer, int serverCount, boolean startsUpgrade)
+      ShuffleService service, UpgradeObserver observer, int serverCount, boolean startsUpgrade)
       throws IOException, InterruptedException {
     long startEpochMillis = System.currentTimeMillis();
     String failure;
     if (startsUpgrade && command != null) {
       failure = runCommand(command);
     } else {
-      if (startsUpgrade) {
+      if (startsUpgrade && service instanceof BenchCluster cluster) {
         cluster.callAdmin(AdminMethods.START_UPGRADE, createRequest(serverCount));
       }
       try {
