@@ -219,7 +219,7 @@ final class ScriptedServer {
     for (int index = 0; index < entries.size(); index++) {
       int runId = (int) entries.getRunId(index);
       if (runId < blocks.size() && !isOmittedFromFetch.test(blocks.get(runId))) {
-        payload.writeBytes(blocks.get(runId).array());
+        payload.writeBytes(blocks.get(runId).duplicate().clear());
       }
     }
     call.respond(FetchResponse.getDefaultInstance(), payload);
