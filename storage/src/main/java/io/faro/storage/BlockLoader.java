@@ -56,14 +56,16 @@ final class BlockLoader {
       context.diskReadBytes.add(readSegment(selection, files, output, start) - start);
       return removeCorrupt(selection, output, start);
     }
-    int position = start;
-    for (int index = 0; index < selection.size(); index++) {
-      long location = memory.getLocation(selection.getEntryIndex(index));
-      memory.bytes.read((int) (location >>> Integer.SIZE), output, position, (int) location);
-      position += (int) location;
-    }
-    context.memoryReadBytes.add(position - start);
-    return verifyMemory ? removeCorrupt(selection, output, start) : position;
+    ByteBuffer target = output.duplicate().position(start);
+    memory.forEachExtent(
+        selection::getEntryIndex,
+        selection.size(),
+        (offset, length) -> {
+          memory.bytes.read(offset, target, target.position(), length);
+          target.position(target.position() + length);
+        });
+    context.memoryReadBytes.add(target.position() - start);
+    return verifyMemory ? removeCorrupt(selection, output, start) : target.position();
   }
 
   private int readSegment(Selection selection, SegmentFiles files, ByteBuffer output, int start)

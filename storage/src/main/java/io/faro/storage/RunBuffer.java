@@ -2,9 +2,10 @@ package io.faro.storage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.faro.storage.buffer.BlockColumns;
+import io.faro.storage.buffer.HeaderTable;
 import io.faro.storage.buffer.PagePool;
 import io.faro.storage.buffer.PagedBytes;
+import io.faro.storage.buffer.RunSorter;
 import io.faro.storage.format.IndexDirectory;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashSet;
@@ -155,9 +156,9 @@ final class RunBuffer {
 
   /** Runs with no lock held. */
   private void buildIndex(Run run, RunMemory memory) {
-    BlockColumns columns = new BlockColumns(memory.bytes, run.summary);
-    ByteBuffer index = columns.encodeIndex();
-    ByteBuffer locations = columns.encodeLocations();
+    HeaderTable headers = RunSorter.sort(memory.bytes, run.summary);
+    ByteBuffer index = headers.encodeIndex();
+    ByteBuffer locations = headers.encodeLocations();
     int directoryChecksum = IndexDirectory.computeChecksum(index, run.summary.blockCount());
     int indexOffset = run.summary.dataBytes();
     int locationsOffset = (indexOffset + index.limit() + Long.BYTES - 1) & -Long.BYTES;

@@ -1,12 +1,14 @@
 package io.faro.storage;
 
 import io.faro.storage.buffer.PagedBytes;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's pages: its blocks in arrival order and, once it is indexed, its index and the location of
- * each entry's block. Guarded by the store lock.
+ * A run's pages: its blocks and, once it is indexed, its index and the location of each entry's
+ * block. Guarded by the store lock.
  */
 final class RunMemory {
   final PagedBytes bytes;
@@ -33,8 +35,29 @@ final class RunMemory {
     this.createdNanos = createdNanos;
   }
 
-  /** Returns a block's offset in the high 32 bits and its length in the low 32 bits. */
-  long getLocation(int entryIndex) {
-    return bytes.getLong(locationsOffset + entryIndex * Long.BYTES);
+  /** Receives a range of {@link #bytes}. */
+  interface ExtentConsumer {
+    void accept(int offset, int length) throws IOException;
+  }
+
+  /**
+   * Passes the blocks of some entries to {@code consumer}, joining those that are adjacent.
+   *
+   * @param entries maps 0 to {@code count - 1} to entry indexes
+   */
+  void forEachExtent(IntUnaryOperator entries, int count, ExtentConsumer consumer)
+      throws IOException {
+    int start = 0;
+    int end = 0;
+    for (int index = 0; index < count; index++) {
+      long location = bytes.getLong(locationsOffset + entries.applyAsInt(index) * Long.BYTES);
+      int offset = (int) (location >>> Integer.SIZE);
+      if (offset != end) {
+        consumer.accept(start, end - start);
+        start = offset;
+      }
+      end = offset + (int) location;
+    }
+    consumer.accept(start, end - start);
   }
 }

@@ -58,17 +58,10 @@ final class SegmentWriter {
   private void appendBuffered(RunDescriptor run, RunMemory memory) throws IOException {
     ByteSource pages = memory.bytes::read;
     append(pages, run.summary().dataBytes(), run.indexBytes());
-    for (int entry = 0; entry < run.summary().blockCount(); entry++) {
-      long location = memory.getLocation(entry);
-      int offset = (int) (location >>> Integer.SIZE);
-      int length = (int) location;
-      if (length < staging.capacity() - stagedBytes) {
-        memory.bytes.read(offset, staging, stagedBytes, length);
-        stagedBytes += length;
-      } else {
-        append(pages, offset, length);
-      }
-    }
+    memory.forEachExtent(
+        entry -> entry,
+        run.summary().blockCount(),
+        (offset, length) -> append(pages, offset, length));
   }
 
   /** The index and the blocks are copied unverified, and keep their checksums. */

@@ -1,6 +1,5 @@
-package io.faro.storage;
+package io.faro.testing.storage;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
@@ -9,14 +8,22 @@ import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.BlockStore;
+import io.faro.storage.LocalBlockStore;
+import io.faro.storage.LocateQuery;
+import io.faro.storage.LocateResult;
+import io.faro.storage.Slice;
+import io.faro.storage.StorageSettings;
 import io.faro.storage.file.LocalFileAccess;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Tls;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.PooledByteBufAllocator;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,8 +33,8 @@ import java.util.stream.IntStream;
 
 /**
  * Measures one store without a network: write and flush, read, restart, and a read with nothing in
- * the buffer. CPU time is that of the process, less the time spent generating blocks. See
- * journal/storage-performance.md for the command.
+ * the buffer. CPU time is that of the Java threads (no JIT or GC), less the time spent generating
+ * blocks. See journal/storage-performance.md for the command.
  */
 final class StoreBenchmark implements BlockStore.Listener {
   private static final int PUSH_BYTES = 1 << 20;
@@ -44,6 +51,7 @@ final class StoreBenchmark implements BlockStore.Listener {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final AtomicLong generatorNanos = new AtomicLong();
   private final SystemPlatform platform = new SystemPlatform();
+  private final NettyNetwork network = new NettyNetwork(1, Tls.DISABLED);
   private BlockStore store;
 
   private StoreBenchmark(List<Path> directories) {
@@ -59,6 +67,7 @@ final class StoreBenchmark implements BlockStore.Listener {
       benchmark.runRound(new ShuffleKey(round, 0));
     }
     benchmark.store.close();
+    benchmark.network.close();
   }
 
   @Override
@@ -91,11 +100,7 @@ final class StoreBenchmark implements BlockStore.Listener {
     StorageSettings settings = StorageSettings.of(directories, bufferBytes);
     store =
         LocalBlockStore.open(
-                settings,
-                platform,
-                new LocalFileAccess(directIo),
-                PooledByteBufAllocator.DEFAULT,
-                this)
+                settings, platform, new LocalFileAccess(directIo), network.getAllocator(), this)
             .join();
     System.out.printf("open %d ms | ", store.getRecoveryResult().duration().toMillis());
   }
@@ -171,12 +176,15 @@ final class StoreBenchmark implements BlockStore.Listener {
     IntStream.range(0, threadCount).parallel().forEach(task);
   }
 
+  private long getCpuNanos() {
+    return Arrays.stream(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
+  }
+
   private void measure(String phase, Runnable task) {
-    OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long startCpuNanos = system.getProcessCpuTime();
+    long startCpuNanos = getCpuNanos();
     long startNanos = System.nanoTime();
     task.run();
-    double cpuNanos = system.getProcessCpuTime() - startCpuNanos - generatorNanos.getAndSet(0);
+    double cpuNanos = getCpuNanos() - startCpuNanos - generatorNanos.getAndSet(0);
     double gigabytesPerSecond = (double) totalBytes / (System.nanoTime() - startNanos);
     System.out.printf(
         "%s %.2f GB/s %.3f CPU-s/GB | ", phase, gigabytesPerSecond, cpuNanos / totalBytes);
