@@ -6,6 +6,12 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class Counters {
   private final AtomicLongArray values = new AtomicLongArray(Counter.values().length);
 
+  void reset() {
+    for (int index = 0; index < values.length(); index++) {
+      values.set(index, 0);
+    }
+  }
+
   @SuppressWarnings("EnumOrdinal") // The ordinal never leaves this object.
   void add(Counter counter, long amount) {
     values.addAndGet(counter.ordinal(), amount);

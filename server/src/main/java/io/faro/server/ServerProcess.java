@@ -88,7 +88,8 @@ public final class ServerProcess {
                 platform,
                 networkDecorator.apply(network),
                 fileDecorator.apply(files),
-                keyRing)
+                keyRing,
+                WarmUp::start)
             .join();
     stopSignal.thenRun(server::requestStop);
     startHttpEndpoint(server, platform, network, keyRing);
@@ -98,6 +99,8 @@ public final class ServerProcess {
       lifecycle.onReady();
     }
     Termination termination = terminated.join();
+    // The JVM's exit waits 300 ms for threads in native code, such as I/O threads in epoll_wait.
+    network.close();
     if (!termination.refusal().isEmpty()) {
       return NodeLifecycle.EXIT_REMOVED;
     }

@@ -1,5 +1,6 @@
 package io.faro.server;
 
+import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
@@ -16,6 +17,8 @@ import io.faro.transport.rpc.ConnectionPool;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +48,7 @@ final class ServerState {
   private final Forwarder forwarder;
   private volatile ServerIdentity identity;
   private ClusterMap clusterMap;
+  private Runnable repairObserver = () -> {};
   private State drainState = State.RUNNING;
 
   ServerState(
@@ -52,8 +56,7 @@ final class ServerState {
       RpcClient client,
       Supplier<KeyRing> keyRing,
       EventLoop loop,
-      Recovered recovered,
-      Runnable onRepairProgress) {
+      Recovered recovered) {
     Platform platform = client.platform();
     this.settings = settings;
     this.loop = loop;
@@ -70,12 +73,28 @@ final class ServerState {
                 settings.repairBytesPerSecond(), settings.repairBatchBytes()),
             clusterMap.getVersion() == 0 ? null : clusterMap,
             byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount),
-            () -> loop.execute(onRepairProgress));
+            () -> loop.execute(() -> repairObserver.run()));
     this.forwardConnections = new ConnectionPool(client, loop, Notification.Listener.NONE);
     this.forwarder = new Forwarder(forwardConnections);
     this.handlers =
         new RequestHandlers(platform, settings, incarnation, store, repair, forwarder, counters);
     this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);
+  }
+
+  /** Opens the port, and returns the bound address. A failure closes every part. */
+  Address listen() {
+    counters.reset();
+    try {
+      return rpcServer.listen(settings.listenAddress());
+    } catch (IOException e) {
+      close();
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Sets what runs when the repair's progress has changed in a way that the coordinator awaits. */
+  void subscribeToRepair(Runnable observer) {
+    repairObserver = observer;
   }
 
   ServerIdentity getIdentity() {

@@ -5,6 +5,7 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.server.ServerState.Recovered;
 import io.faro.server.repair.AccountedMapFile;
+import io.faro.storage.BlockStore;
 import io.faro.storage.LocalBlockStore;
 import io.faro.storage.RecoveryResult;
 import io.faro.storage.file.FileAccess;
@@ -14,11 +15,11 @@ import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
 import io.faro.transport.rpc.RpcClient;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.faro.transport.rpc.RpcService;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +50,23 @@ public final class ShuffleServer implements AutoCloseable {
       Network network,
       FileAccess files,
       Supplier<KeyRing> keyRing) {
+    return start(
+        settings,
+        platform,
+        network,
+        files,
+        keyRing,
+        (service, store) -> CompletableFuture.completedFuture(null));
+  }
+
+  /** As the public method, and opens the port only when the future of {@code warmUp} completes. */
+  static CompletableFuture<ShuffleServer> start(
+      ServerSettings settings,
+      Platform platform,
+      Network network,
+      FileAccess files,
+      Supplier<KeyRing> keyRing,
+      BiFunction<RpcService, BlockStore, CompletableFuture<Void>> warmUp) {
     EventLoop loop = platform.newEventLoop("control");
     StoreEvents events = new StoreEvents(loop);
     RpcClient client =
@@ -59,35 +77,30 @@ public final class ShuffleServer implements AutoCloseable {
               AccountedMapFile mapFile = new AccountedMapFile(platform, files, store);
               return mapFile.load().thenApply(map -> new Recovered(store, events, mapFile, map));
             })
-        .thenApplyAsync(
+        .thenComposeAsync(
             recovered -> {
-              try {
-                return new ShuffleServer(settings, client, keyRing, loop, recovered).begin();
-              } catch (IOException e) {
-                recovered.store().close();
-                throw new UncheckedIOException(e.getMessage(), e);
-              }
+              ServerState state = new ServerState(settings, client, keyRing, loop, recovered);
+              state.setIdentity(state.store.getRecoveryResult().identity());
+              return warmUp
+                  .apply(state.handlers.service, state.store)
+                  .thenApplyAsync(
+                      ignored -> new ShuffleServer(state, client, recovered.mapFile()).begin(),
+                      loop);
             },
             loop);
   }
 
-  private ShuffleServer(
-      ServerSettings settings,
-      RpcClient client,
-      Supplier<KeyRing> keyRing,
-      EventLoop loop,
-      Recovered recovered)
-      throws IOException {
-    state = new ServerState(settings, client, keyRing, loop, recovered, this::sendHeartbeat);
+  private ShuffleServer(ServerState state, RpcClient client, AccountedMapFile mapFile) {
+    ServerSettings settings = state.settings;
+    EventLoop loop = state.loop;
+    this.state = state;
     state.handlers.service.handle(
         Methods.GET_LOAD, call -> call.completeWith(getStatus().thenApply(ServerStatus::toLoad)));
-    state.setIdentity(recovered.store().getRecoveryResult().identity());
-    Address boundAddress = state.rpcServer.listen(settings.listenAddress());
+    Address boundAddress = state.listen();
     address = Objects.requireNonNullElse(settings.advertisedAddress(), boundAddress);
     drain =
         new DrainController(
-            loop,
-            new DrainActions(state, recovered.mapFile(), this::sendHeartbeat, this::terminate));
+            loop, new DrainActions(state, mapFile, this::sendHeartbeat, this::terminate));
     coordinatorHandler = new CoordinatorHandler(state, address, drain, ready);
     link = new CoordinatorLink(client, loop, settings, coordinatorHandler);
     timers =
@@ -150,6 +163,7 @@ public final class ShuffleServer implements AutoCloseable {
     recovery.problems().forEach(problem -> LOG.warn("Recovery: {}", problem));
     state.storeEvents.subscribe(
         state.handlers.pushes.getBudget()::serveWaiters, this::sendHeartbeat);
+    state.subscribeToRepair(this::sendHeartbeat);
     link.start();
     if (getServerId() != 0) {
       ready.complete(null);

@@ -104,7 +104,7 @@ final class RepairPolicy {
     return !isDead(member) && member.status() != Member.Status.DECOMMISSIONING;
   }
 
-  private static boolean isDead(Member member) {
+  static boolean isDead(Member member) {
     return member.status() == Member.Status.DEAD;
   }
 }

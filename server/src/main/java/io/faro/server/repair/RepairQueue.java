@@ -97,6 +97,30 @@ final class RepairQueue {
     return affectedGroups;
   }
 
+  /**
+   * Marks the groups that were appended to while one of their primary candidates is dead. That
+   * server may be cut off from the coordinators only and still take writes, and its later loss
+   * would not change the map.
+   */
+  void markWritesBesideDeadServers() {
+    ClusterMap map = accountedMap;
+    if (map == null) {
+      return;
+    }
+    for (Entry entry : entries.values()) {
+      if (!entry.pending
+          && entry.group.placement().durability() == Durability.REPLICATED
+          && entry.group.version() != entry.copiedVersion
+          && computeOrder(entry.group, map).stream()
+              .limit(GroupPlacement.PRIMARY_CANDIDATE_COUNT)
+              .anyMatch(RepairPolicy::isDead)) {
+        entry.pending = true;
+        pendingBytes += entry.group.storedBytes();
+        runnableEntries.put(toKey(entry.group), entry);
+      }
+    }
+  }
+
   /** Returns the next pass, whose group is not offered again before it is finished or released. */
   @Nullable Pass startPass() {
     if (runnableEntries.isEmpty()) {

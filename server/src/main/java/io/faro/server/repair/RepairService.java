@@ -30,6 +30,7 @@ public final class RepairService implements AutoCloseable {
   private static final Duration SCAN_DELAY = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
+  private static final Duration DEAD_SERVER_RECHECK_INTERVAL = Duration.ofSeconds(20);
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
   /** The rate limit and the size of one push. */
@@ -48,6 +49,7 @@ public final class RepairService implements AutoCloseable {
   private final GroupCopier.Context context;
   private final RepairQueue queue;
   private final Runnable onSettled;
+  private final EventLoop.Timer recheckTimer;
   private final AtomicBoolean scanScheduled = new AtomicBoolean();
 
   /** Bytes that need a copy and were appended after the last scan. */
@@ -88,6 +90,8 @@ public final class RepairService implements AutoCloseable {
     this.context =
         new GroupCopier.Context(
             store, new PeerClient(client, loop), throttle, loop, settings.batchBytes());
+    this.recheckTimer =
+        loop.scheduleRepeating(DEAD_SERVER_RECHECK_INTERVAL, this::recheckBesideDeadServers);
   }
 
   public void updateClusterMap(ClusterMap map, int ownServerId) {
@@ -130,6 +134,7 @@ public final class RepairService implements AutoCloseable {
 
   @Override
   public void close() {
+    recheckTimer.cancel();
     context.peers().close();
     loop.execute(() -> closed = true);
   }
@@ -162,6 +167,15 @@ public final class RepairService implements AutoCloseable {
       onSettled.run();
     }
     startPasses();
+  }
+
+  private void recheckBesideDeadServers() {
+    if (clusterMap.getMembers().stream().anyMatch(RepairPolicy::isDead)) {
+      scan();
+      queue.markWritesBesideDeadServers();
+      publishProgress();
+      startPasses();
+    }
   }
 
   private void startPasses() {

@@ -10,6 +10,7 @@ import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Goal;
 import io.faro.server.repair.RepairQueue.Pass;
 import io.faro.storage.StoredGroup;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,22 @@ class RepairQueueTest {
     queue.update(List.of(newGroup(2)), MAP, 1, true);
 
     queue.finishPass(firstPass);
+
+    assertThat(queue.startPass().group().version()).isEqualTo(2);
+  }
+
+  @Test
+  void rechecksOnlyGroupsThatGrewWhileAPrimaryCandidateIsDead() {
+    List<Member> members = new ArrayList<>(MAP.getMembers());
+    members.set(1, new Member(2, new Address("server", 2), 2, Member.Status.DEAD, 0));
+    ClusterMap map = new ClusterMap(2, members);
+    queue.update(List.of(GROUP), map, 1, false);
+    queue.finishPass(queue.startPass());
+    queue.markWritesBesideDeadServers();
+    assertThat(queue.getPendingBytes()).isZero();
+
+    queue.update(List.of(newGroup(2)), map, 1, false);
+    queue.markWritesBesideDeadServers();
 
     assertThat(queue.startPass().group().version()).isEqualTo(2);
   }

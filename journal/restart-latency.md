@@ -1,0 +1,32 @@
+# The first requests after a restart, and the exit
+
+## Problem
+
+During an upgrade every server runs in a new JVM once. Writers return to it as soon as it answers, and
+the target for the added job delay is 0.5 s.
+
+## Measurement
+
+A warm client started one server process with about 20 MB of recovered data, connected as soon as the
+port opened, pushed 256 KiB, read up to 1 MiB from disk, and sent SIGTERM. The builds alternated, five
+runs each, on JDK 17 and a shared 32-core machine with a load average of 70 to 90. Milliseconds; median
+(worst).
+
+| | Start to open port | Handshake | First push | First read | SIGTERM to exit | CPU until then |
+|---|---|---|---|---|---|---|
+| Before | 1,167 (1,748) | 119 (138) | 58 (92) | 130 (699) | 493 (745) | 3,100 |
+| Warm-up; network closed before the exit | 2,065 (2,637) | 15 (27) | 8 (19) | 42 (60) | 186 (314) | 4,070 |
+| The same with a class data archive | 1,172 (2,528) | 16 (25) | 7 (17) | 23 (109) | 162 (206) | 2,150 |
+
+## Decisions
+
+- **Warm up before the port opens.** Eight small pushes and reads, and one read of a recovered block, go
+  through the real handlers over a private loopback port. The first three requests take 65 ms instead
+  of 307 ms. The server is down for longer, which no job notices while the other copy answers. TLS is
+  not warmed up.
+- **Close the network before exiting.** The log showed the planned stop complete after 84 ms, and the
+  process alive for over 300 ms more. The wrong guess was the drain's own timeouts. HotSpot's exit
+  waits for threads in native code, and the I/O threads were in `epoll_wait`.
+- **Load Micrometer at the first scrape**, not at the start.
+- **A class data archive** (`-XX:ArchiveClassesAtExit`, then `-XX:SharedArchiveFile`) halves the CPU time
+  of a start. It is a JVM option, so it belongs to the launcher.

@@ -1,0 +1,149 @@
+package io.faro.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockFormat;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.BlockStore;
+import io.faro.storage.StoredGroup;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Network;
+import io.faro.transport.net.Tls;
+import io.faro.transport.proto.FetchRequest;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.proto.LocateResponse;
+import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushSlice;
+import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.Reply;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcServer;
+import io.faro.transport.rpc.RpcService;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs pushes and reads through a server's handlers before its port opens, so that no job waits for
+ * class loading. It uses a loopback port and a key that only it knows. See
+ * journal/restart-latency.md.
+ */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+
+  /** The coordinator issues only positive application ids. */
+  private static final ShuffleKey SHUFFLE = new ShuffleKey(0, 0);
+
+  private static final int PARTITION_COUNT = 64;
+  private static final GroupPlacement PLACEMENT =
+      new GroupPlacement(0, 0, PARTITION_COUNT, 0, 0, List.of(), Durability.DISK);
+  private static final int ROUND_COUNT = 8;
+  private static final int PAYLOAD_BYTES = 1 << 10;
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final RpcConnection connection;
+
+  private WarmUp(RpcConnection connection) {
+    this.connection = connection;
+  }
+
+  /** Warms up on a thread of its own. The future never fails, and the store ends unchanged. */
+  static CompletableFuture<Void> start(RpcService service, BlockStore store) {
+    return CompletableFuture.runAsync(
+        () -> run(service, store), task -> new Thread(task, "faro-warm-up").start());
+  }
+
+  private static void run(RpcService service, BlockStore store) {
+    List<StoredGroup> recoveredGroups = store.listGroups();
+    try (Platform platform = new SystemPlatform();
+        Network network = new NettyNetwork(1, Tls.DISABLED)) {
+      KeyRing keyRing = KeyRing.generate(platform.getRandom());
+      Address address =
+          new RpcServer(platform, network, () -> keyRing, service)
+              .listen(new Address("127.0.0.1", 0));
+      RpcClient client =
+          new RpcClient(platform, network, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
+      WarmUp warmUp = new WarmUp(client.connect(address, Notification.Listener.NONE).join());
+      for (int attemptId = 0; attemptId < ROUND_COUNT; attemptId++) {
+        warmUp.push(attemptId);
+        warmUp.read(SHUFFLE, attemptId);
+      }
+      // Only recovered blocks take the path that reads a disk.
+      recoveredGroups.stream()
+          .min(Comparator.comparingLong(StoredGroup::storedBytes))
+          .ifPresent(group -> warmUp.read(group.getShuffle(), group.placement().startPartition()));
+    } catch (IOException | CompletionException e) {
+      LOG.debug("The warm-up ended early", e);
+    } finally {
+      store.deleteApplication(SHUFFLE.applicationId());
+    }
+  }
+
+  private void push(long attemptId) {
+    int blockBytes = BlockFormat.HEADER_BYTES + PAYLOAD_BYTES;
+    ByteBuffer blocks = ByteBuffer.allocate(PARTITION_COUNT * blockBytes);
+    BlockFormat.Checksummer checksummer = new BlockFormat.Checksummer(SHUFFLE, blocks);
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+      int offset = partition * blockBytes;
+      BlockFormat.writeHeader(blocks, offset, attemptId, partition, 0, PAYLOAD_BYTES, true);
+      checksummer.seal(offset);
+    }
+    PushSlice.Builder slice =
+        PushSlice.newBuilder()
+            .setPlacement(ProtoConversions.toProto(PLACEMENT))
+            .setByteCount(blocks.capacity());
+    PushRequest request =
+        PushRequest.newBuilder().setApplicationId(SHUFFLE.applicationId()).addSlices(slice).build();
+    call(Methods.PUSH, request, Unpooled.wrappedBuffer(blocks));
+  }
+
+  /** Locates one partition, and fetches the first block that was not returned inline. */
+  private void read(ShuffleKey shuffle, int partition) {
+    LocateRequest locateRequest =
+        LocateRequest.newBuilder()
+            .setApplicationId(shuffle.applicationId())
+            .setShuffleId(shuffle.shuffleId())
+            .addAllPartitionRanges(List.of(partition, partition + 1))
+            .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()))
+            .setMaxInlineBytes(4 * PAYLOAD_BYTES)
+            .build();
+    LocateResponse page = call(Methods.LOCATE, locateRequest, Unpooled.EMPTY_BUFFER);
+    ByteString entries = page.getBlockIndex();
+    FetchRequest fetchRequest =
+        FetchRequest.newBuilder()
+            .setApplicationId(shuffle.applicationId())
+            .setShuffleId(shuffle.shuffleId())
+            .setBlockIndex(entries.substring(0, Math.min(entries.size(), BlockIndex.ENTRY_BYTES)))
+            .build();
+    call(Methods.FETCH, fetchRequest, Unpooled.EMPTY_BUFFER);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R call(
+      Method<Q, R> method, Q request, ByteBuf payload) {
+    Reply<R> reply = connection.call(method, request, payload, TIMEOUT).join();
+    reply.payload().release();
+    return reply.response();
+  }
+}
