@@ -38,3 +38,10 @@ three runs each on a 32-core virtual machine:
 The guess was that 1 MiB payloads would gain too. They did not, presumably because four fit in a chunk,
 which then rarely empties. In the remaining profile, scheduler wake-ups take a third of the samples, and
 the three copies 15%. An empty request takes 0.4 to 0.6 ms.
+
+## Frame checksum
+
+The first frame format had one checksum over the prefix and the header. The `faults` scenario showed the
+flaw: after a bit flip in the header length, the receiver waited for bytes that never came, swallowed
+keepalives as header bytes, and so never saw silence. Reads on that connection stalled for 20 to 31 s.
+The prefix now has its own checksum.

@@ -16,7 +16,7 @@ final class FrameSplitter {
   static final int RESPONSE = 3;
   static final int ERROR = 4;
 
-  private static final int PREFIX_BYTES = 22;
+  private static final int PREFIX_BYTES = 26;
 
   /** A frame whose buffers are valid only during {@link Listener#onFrame}. */
   record Frame(int kind, int methodId, int requestId, ByteBuffer header, ByteBuffer payload) {}

@@ -38,12 +38,16 @@ final class SimulatedCluster {
   final KeyRing keyRing;
   final SimulatedCoordinators coordinators;
 
+  /** Whether the jobs outrun the buffers, so that flow control decides how long they take. */
+  final boolean overloaded;
+
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final CoordinatorClient adminClient;
 
   SimulatedCluster(Scheduler scheduler, int serverCount) {
     this.scheduler = scheduler;
     this.random = scheduler.getRandom();
+    this.overloaded = random.nextInt(4) == 0;
     this.network = new SimulatedNetwork(scheduler);
     this.keyRing = KeyRing.generate(random);
     this.coordinators = new SimulatedCoordinators(scheduler, network, keyRing);
@@ -146,7 +150,7 @@ final class SimulatedCluster {
     StorageSettings storage =
         new StorageSettings(
             IntStream.range(0, 1 + random.nextInt(3)).mapToObj(i -> Path.of("/disk" + i)).toList(),
-            draw(List.of(256 << 10, 1 << 20)),
+            overloaded ? 64 << 10 : draw(List.of(256 << 10, 1 << 20)),
             draw(List.of(256, 1024)),
             runBytes,
             (long) runBytes * draw(List.of(2, 8)),

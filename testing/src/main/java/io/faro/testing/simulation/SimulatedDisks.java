@@ -69,10 +69,9 @@ public final class SimulatedDisks {
     directories.clear();
   }
 
-  /** Flips one bit in each of {@code count} random files. */
-  public void flipBits(int count) {
-    List<SimulatedFile> files = new ArrayList<>();
-    directories.values().forEach(directory -> files.addAll(directory.files.values()));
+  /** Flips one bit in each of {@code count} random files whose names end with {@code suffix}. */
+  public void flipBits(int count, String suffix) {
+    List<SimulatedFile> files = findFiles(suffix);
     for (int index = 0; index < count && !files.isEmpty(); index++) {
       files.get(random.nextInt(files.size())).flipBit(random);
     }
@@ -96,11 +95,15 @@ public final class SimulatedDisks {
 
   /** Returns the total size of the files whose names end with {@code suffix}. */
   public long computeUsedBytes(String suffix) {
+    return findFiles(suffix).stream().mapToLong(SimulatedFile::getSize).sum();
+  }
+
+  private List<SimulatedFile> findFiles(String suffix) {
     return directories.values().stream()
         .flatMap(directory -> directory.files.entrySet().stream())
         .filter(entry -> entry.getKey().endsWith(suffix))
-        .mapToLong(entry -> entry.getValue().getSize())
-        .sum();
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   private Directory getDirectory(Path directory) {

@@ -3,7 +3,9 @@ package io.faro.testing.simulation;
 import io.faro.testing.history.Impact;
 import io.faro.testing.simulation.SimulatedDisks.Condition;
 import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.RemoveServerRequest;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,6 +53,7 @@ final class SimulatedFaults {
         new Kind("stop-many", Impact.OUTAGE, server -> stopMany()),
         new Kind("erase-all", Impact.ALL_COPIES_ERASED, server -> eraseAll()),
         new Kind("coordinator-outage", Impact.MASKED, this::stopCoordinators),
+        new Kind("maintenance", Impact.MASKED, this::runMaintenance),
         new Kind("decommission", Impact.MASKED, this::decommission),
         new Kind("upgrade", Impact.MASKED, server -> upgrade.run(MAX_RESTART_SECONDS, null)),
         new Kind("crash-in-upgrade", Impact.OUTAGE, server -> upgrade.run(20, server)));
@@ -136,7 +139,9 @@ final class SimulatedFaults {
 
   private void flipBits(SimulatedServer server) {
     server.setRestartDelay(Duration.ofSeconds(1));
-    server.runAfterNextExit(() -> server.getDisks().flipBits(1 + cluster.random.nextInt(20)));
+    String suffix = cluster.draw(List.of("", ".segment", ".segment"));
+    int count = 1 + cluster.random.nextInt(60);
+    server.runAfterNextExit(() -> server.getDisks().flipBits(count, suffix));
     server.requestStop();
     waitForExit(server);
   }
@@ -179,6 +184,25 @@ final class SimulatedFaults {
     waitForExit(server);
     scheduler.runFor(cluster.drawDuration(60));
     cluster.coordinators.electLeader();
+  }
+
+  /** Takes a maintenance lock, and either reboots the machine or withdraws without a restart. */
+  private void runMaintenance(SimulatedServer server) {
+    AcquireLockRequest acquisition =
+        AcquireLockRequest.newBuilder().addServers(server.getName()).build();
+    cluster.pollUntilClear(
+        () -> cluster.call(AdminMethods.ACQUIRE_LOCK, acquisition).getWaitingReason());
+    scheduler.runFor(cluster.drawDuration(20));
+    if (cluster.random.nextBoolean()) {
+      server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS));
+      server.runAfterNextExit(server.getDisks()::losePower);
+      server.requestStop();
+      waitForExit(server);
+    }
+    ReleaseLockRequest release =
+        ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
+    cluster.pollUntilClear(
+        () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
   }
 
   /** Adds a server, and then decommissions and removes {@code server}. */

@@ -103,13 +103,14 @@ final class SimulatedLoad {
     if (runningJobs.size() >= MAX_JOBS_PER_SERVER * cluster.getServers().size()) {
       return;
     }
-    int partitionCount = 1 + random.nextInt(cluster.draw(List.of(3, 20)));
+    int partitionCount = 1 + random.nextInt(cluster.draw(List.of(3, 3, 3, 20, 20, 20, 20, 400)));
     JobSpec spec =
         new JobSpec(
             random.nextLong(),
             1 + random.nextInt(5),
             partitionCount,
-            random.nextInt(cluster.draw(List.of(500, 20_000, 20_000, 200_000))),
+            random.nextInt(cluster.draw(List.of(500, 20_000, 20_000, 200_000)))
+                * (cluster.overloaded ? 3L : 1L),
             1 + random.nextInt(4),
             new JobSpec.Skew(random.nextDouble(), 0),
             new JobSpec.Pacing(drawMillis(20), drawMillis(200), drawMillis(200)),

@@ -17,8 +17,9 @@ import java.util.zip.CRC32C;
  *  6  int32  request id
  * 10  int32  header length
  * 14  int32  payload length
- * 18  int32  CRC32C of bytes 0 to 17 and the header
- * 22  header: one Protobuf message
+ * 18  int32  CRC32C of the header
+ * 22  int32  CRC32C of bytes 0 to 21, so that a damaged length is found before it is waited for
+ * 26  header: one Protobuf message
  *     payload: blocks, which have their own checksums
  * </pre>
  */
@@ -33,8 +34,9 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
 
   static final short MAGIC = 0x4652;
   static final byte VERSION = 1;
-  static final int CHECKSUM_OFFSET = 18;
-  static final int PREFIX_BYTES = 22;
+  static final int HEADER_CHECKSUM_OFFSET = 18;
+  static final int PREFIX_CHECKSUM_OFFSET = 22;
+  static final int PREFIX_BYTES = 26;
 
   static final int MAX_HANDSHAKE_HEADER_BYTES = 1 << 10;
   static final int MAX_CLIENT_HEADER_BYTES = 4 << 20;
@@ -49,14 +51,14 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
     ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
     prefix.putShort(MAGIC).put(VERSION).put((byte) kind).putShort((short) methodId);
     prefix.putInt(requestId).putInt(header.length).putInt(payloadLength);
-    prefix.putInt(computeChecksum(prefix.array(), header));
+    prefix.putInt(computeChecksum(header, header.length));
+    prefix.putInt(computeChecksum(prefix.array(), PREFIX_CHECKSUM_OFFSET));
     return Unpooled.wrappedBuffer(prefix.array(), header);
   }
 
-  static int computeChecksum(byte[] prefix, byte[] header) {
+  static int computeChecksum(byte[] bytes, int length) {
     CRC32C crc = new CRC32C();
-    crc.update(prefix, 0, CHECKSUM_OFFSET);
-    crc.update(header);
+    crc.update(bytes, 0, length);
     return (int) crc.getValue();
   }
 }

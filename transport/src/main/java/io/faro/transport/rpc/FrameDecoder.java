@@ -96,6 +96,7 @@ final class FrameDecoder {
     if (prefix.get(2) != Frame.VERSION) {
       throw new ProtocolException("unsupported wire format version " + prefix.get(2));
     }
+    checkChecksum(Frame.PREFIX_CHECKSUM_OFFSET, prefix.array(), Frame.PREFIX_CHECKSUM_OFFSET);
     checkLength("header", getHeaderLength(), listener.getMaxHeaderBytes());
     checkLength("payload", getPayloadLength(), MAX_PAYLOAD_BYTES);
     return true;
@@ -113,9 +114,7 @@ final class FrameDecoder {
   }
 
   private void startFrame() throws IOException {
-    if (prefix.getInt(Frame.CHECKSUM_OFFSET) != Frame.computeChecksum(prefix.array(), header)) {
-      throw new ProtocolException("frame checksum mismatch");
-    }
+    checkChecksum(Frame.HEADER_CHECKSUM_OFFSET, header, header.length);
     Frame frame =
         new Frame(prefix.get(3), prefix.getShort(4), prefix.getInt(6), header, getPayloadLength());
     prefix.clear();
@@ -163,6 +162,12 @@ final class FrameDecoder {
 
   private int getPayloadLength() {
     return prefix.getInt(14);
+  }
+
+  private void checkChecksum(int offset, byte[] bytes, int length) throws ProtocolException {
+    if (prefix.getInt(offset) != Frame.computeChecksum(bytes, length)) {
+      throw new ProtocolException("frame checksum mismatch");
+    }
   }
 
   private static void checkLength(String part, int length, int limit) throws ProtocolException {

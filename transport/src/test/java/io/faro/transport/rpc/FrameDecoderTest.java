@@ -27,7 +27,7 @@ class FrameDecoderTest {
   void encodesWireFormatVersion1() {
     Frame frame = new Frame(Frame.REQUEST, 3, 258, new byte[] {8, 7}, 24);
     assertThat(ByteBufUtil.hexDump(frame.encode()))
-        .isEqualTo("46520102000300000102000000020000001834c6b48e0807");
+        .isEqualTo("465201020003000001020000000200000018b8bfd0818e0b18270807");
   }
 
   @Property(tries = 200, seed = "1")
@@ -71,6 +71,16 @@ class FrameDecoderTest {
       assertThatThrownBy(
               () -> new Recorder().decoder.decode(frame.encode().slice(0, Frame.PREFIX_BYTES)))
           .hasMessageContaining("outside the limit");
+    }
+  }
+
+  @Test
+  void detectsEveryFlippedPrefixBitWithoutWaitingForMoreBytes() {
+    for (int bit = 0; bit < 8 * Frame.PREFIX_BYTES; bit++) {
+      ByteBuf bytes = new Frame(Frame.REQUEST, 1, 1, new byte[9], 9).encode();
+      bytes.setByte(bit / 8, bytes.getByte(bit / 8) ^ (1 << (bit % 8)));
+      assertThatThrownBy(() -> new Recorder().decoder.decode(bytes.slice(0, Frame.PREFIX_BYTES)))
+          .isInstanceOf(ProtocolException.class);
     }
   }
 
