@@ -29,12 +29,6 @@ final class FaultInjector {
 
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
 
-  /** Faults last up to this long, which is beyond the time after which a server counts as dead. */
-  private static final int MAX_FAULT_MILLIS = 14_000;
-
-  /** A hung disk stays hung beyond the server's disk timeout. */
-  private static final int MAX_HANG_MILLIS = 30_000;
-
   private static final Duration UPGRADE_TIMEOUT = Duration.ofMinutes(10);
 
   private final LocalCluster cluster;
@@ -43,9 +37,16 @@ final class FaultInjector {
   private final RecordedLoad load;
   private final Consumer<Event> history;
   private final Random seeds;
+  private final int maxFaultMillis;
   private Random random = new Random(0);
 
-  FaultInjector(LocalCluster cluster, RecordedLoad load, long seed, Consumer<Event> history) {
+  FaultInjector(
+      LocalCluster cluster,
+      RecordedLoad load,
+      long seed,
+      Duration maxFaultTime,
+      Consumer<Event> history) {
+    this.maxFaultMillis = Math.toIntExact(maxFaultTime.toMillis());
     this.cluster = cluster;
     this.admin = cluster.getAdminClient();
     this.control = new ClusterControl(cluster);
@@ -92,9 +93,9 @@ final class FaultInjector {
       case ROLLED_BACK_DISKS -> rollBackServer(server);
       case SECOND_ERASURE -> eraseTwoServers(server);
       case DISK_BIT_FLIPS -> flipBits(target);
-      case FULL_DISK -> disturbDisks(server, DiskFault.Type.FULL, MAX_FAULT_MILLIS);
-      case FAILED_DISK -> disturbDisks(server, DiskFault.Type.FAILED, MAX_FAULT_MILLIS);
-      case HUNG_DISK -> disturbDisks(server, DiskFault.Type.HUNG, MAX_HANG_MILLIS);
+      case FULL_DISK -> disturbDisks(server, DiskFault.Type.FULL, maxFaultMillis);
+      case FAILED_DISK -> disturbDisks(server, DiskFault.Type.FAILED, maxFaultMillis);
+      case HUNG_DISK -> disturbDisks(server, DiskFault.Type.HUNG, 2 * maxFaultMillis);
       case DECOMMISSION -> decommission(server);
       case LEADER_KILL -> restart(List.of(control.getLeader()), Stop.KILL);
       case LEADER_PAUSE -> pause(control.getLeader());
@@ -112,14 +113,14 @@ final class FaultInjector {
   private void restart(List<LocalNode> nodes, Stop stop) throws Exception {
     control.stopNodes(nodes, stop);
     for (LocalNode node : nodes) {
-      sleepUpTo(MAX_FAULT_MILLIS / nodes.size());
+      sleepUpTo(maxFaultMillis / nodes.size());
       node.release();
     }
   }
 
   private void pause(LocalNode node) throws Exception {
     node.sendSignal("STOP");
-    sleepUpTo(MAX_FAULT_MILLIS);
+    sleepUpTo(maxFaultMillis);
     node.sendSignal("CONT");
   }
 
@@ -127,7 +128,7 @@ final class FaultInjector {
       throws Exception {
     control.setFault(
         server, new NetworkFault(type, peers.stream().map(Address::toString).toList()));
-    sleepUpTo(MAX_FAULT_MILLIS);
+    sleepUpTo(maxFaultMillis);
     control.clearFaults(server);
   }
 
@@ -135,7 +136,7 @@ final class FaultInjector {
       throws Exception {
     NetworkFault fault = new NetworkFault(type, List.of(server.getAddress().toString()));
     clients.forEach(client -> client.setFault(fault));
-    sleepUpTo(MAX_FAULT_MILLIS);
+    sleepUpTo(maxFaultMillis);
     clients.forEach(client -> client.setFault(NetworkFault.NONE));
   }
 
@@ -144,7 +145,7 @@ final class FaultInjector {
     for (LocalNode server : servers) {
       DataFiles.erase(server);
     }
-    sleepUpTo(MAX_FAULT_MILLIS);
+    sleepUpTo(maxFaultMillis);
     servers.forEach(LocalNode::release);
   }
 
@@ -224,7 +225,7 @@ final class FaultInjector {
       DataFiles.erase(follower);
     }
     follower.release();
-    sleepUpTo(MAX_FAULT_MILLIS / 2);
+    sleepUpTo(maxFaultMillis / 2);
     leader.release();
   }
 
@@ -233,7 +234,7 @@ final class FaultInjector {
         AdminMethods.START_UPGRADE,
         StartUpgradeRequest.newBuilder().setRequestId(UUID.randomUUID().toString()).build());
     for (LocalNode node : crashingNodes) {
-      sleepUpTo(MAX_FAULT_MILLIS / 4);
+      sleepUpTo(maxFaultMillis / 4);
       node.kill();
     }
     Polling.waitUntil(
@@ -264,6 +265,6 @@ final class FaultInjector {
   }
 
   private void sleepUpTo(int maxMillis) throws InterruptedException {
-    Thread.sleep(random.nextInt(maxMillis));
+    Thread.sleep(random.nextInt(maxMillis + 1));
   }
 }

@@ -38,6 +38,13 @@ public final class FaultsScenario extends Scenario {
   @Option(names = "--duration", description = "Repeat the faults until this time has passed.")
   private Duration duration = Duration.ZERO;
 
+  @Option(
+      names = "--max-fault-time",
+      description =
+          "The longest fault; a hung disk may last twice as long. The default exceeds the times"
+              + " after which a server counts as dead and a disk as hung.")
+  private Duration maxFaultTime = Duration.ofSeconds(14);
+
   @Option(names = "--kinds", split = ",", description = "The kinds of faults.")
   private List<FaultKind> kinds = List.of(FaultKind.values());
 
@@ -59,7 +66,9 @@ public final class FaultsScenario extends Scenario {
               new RecordedLoad(loadOptions, cluster.getClientProperties(), seed, history)) {
         load.start();
         Thread.sleep(WARM_UP.toMillis());
-        injectFaults(new FaultInjector(cluster.getLocalCluster(), load, seed, history), report);
+        injectFaults(
+            new FaultInjector(cluster.getLocalCluster(), load, seed, maxFaultTime, history),
+            report);
       }
       HistorySummary.addToReport(HistoryFile.read(List.of(historyPath)), report);
     }

@@ -4,6 +4,7 @@ import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
 import io.faro.client.ClientOptions;
 import io.faro.client.ClientSettings;
+import io.faro.client.Replication;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
@@ -21,6 +22,7 @@ import io.faro.transport.net.TlsOptions;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -92,7 +94,7 @@ final class RecordedLoad implements AutoCloseable {
               platform,
               clientNetwork,
               platform.newEventLoop("client"),
-              ClientSettings.from(configuration)));
+              createSettings(clientProperties, index)));
     }
     this.context = new JobContext(platform, loop, clients, history);
   }
@@ -130,6 +132,14 @@ final class RecordedLoad implements AutoCloseable {
     context.clients().forEach(client -> client.client().close());
     network.close();
     platform.close();
+  }
+
+  /** Gives the clients each replication path in turn. */
+  private static ClientSettings createSettings(Map<String, String> properties, int clientIndex) {
+    Map<String, String> entries = new HashMap<>(properties);
+    Replication replication = clientIndex % 2 == 0 ? Replication.WRITER : Replication.SERVER;
+    entries.put(ClientOptions.REPLICATION.key(), replication.name());
+    return ClientSettings.from(Configuration.parse(entries, ClientOptions.ALL));
   }
 
   private void replaceApplication() {

@@ -39,7 +39,7 @@ public final class AcknowledgementTap implements Network {
 
   private record Holders(List<Integer> serverIds, boolean synced) {}
 
-  private record SentBlock(Block block, int sliceIndex, boolean sync) {}
+  private record SentBlock(Block block, int sliceIndex, boolean sync, int forwardServerId) {}
 
   private static final class Block {
     final Set<Integer> serverIds = new TreeSet<>();
@@ -121,7 +121,8 @@ public final class AcknowledgementTap implements Network {
             getBlocks(shuffle, BlockFormat.getAttemptId(payload, offset))
                 .computeIfAbsent(id, key -> new Block());
         block.byteCount = BlockFormat.getPayloadLength(payload, offset);
-        sentBlocks.add(new SentBlock(block, sliceIndex, request.getSync()));
+        sentBlocks.add(
+            new SentBlock(block, sliceIndex, request.getSync(), slice.getForwardServerId()));
       }
     }
     return sentBlocks;
@@ -133,6 +134,9 @@ public final class AcknowledgementTap implements Network {
       if (!response.getDeletedSliceIndexesList().contains(sent.sliceIndex())) {
         sent.block().serverIds.add(serverId);
         sent.block().synced |= sent.sync();
+        if (response.getForwardedSliceIndexesList().contains(sent.sliceIndex())) {
+          sent.block().serverIds.add(sent.forwardServerId());
+        }
       }
     }
   }

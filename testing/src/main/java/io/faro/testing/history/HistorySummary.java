@@ -82,8 +82,12 @@ public final class HistorySummary {
       List<Wait> waits = job.getEvents(Wait.class);
       Map<Fault, Long> delayMillis = DelayCheck.computeDelayMillis(job, waits);
       delayMillis.forEach(
-          (fault, millis) ->
-              delaysByKind.computeIfAbsent(fault.kind(), kind -> new ArrayList<>()).add(millis));
+          (fault, millis) -> {
+            // After a loss, a job waits for every server, which says nothing about later faults.
+            if (job.findLossCauses(fault.time().startMillis() - 1).isEmpty()) {
+              delaysByKind.computeIfAbsent(fault.kind(), kind -> new ArrayList<>()).add(millis);
+            }
+          });
       if (delayMillis.isEmpty()) {
         delaysByKind
             .computeIfAbsent(NO_FAULT, kind -> new ArrayList<>())
