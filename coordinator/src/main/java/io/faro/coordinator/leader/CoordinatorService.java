@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.faro.coordinator.CoordinatorSettings;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.AdminMethods;
@@ -14,13 +15,18 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RpcError;
 import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcService;
+import io.faro.transport.rpc.Session;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -37,6 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorService {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
 
   private final CoordinatorSettings settings;
   private final EventLoop loop;
@@ -86,7 +93,10 @@ public final class CoordinatorService {
         Methods.HEARTBEAT,
         call ->
             call.completeWith(
-                submit(current -> current.handleHeartbeat(call.getRequest(), call.getSession()))));
+                submit(
+                    current ->
+                        current.handleHeartbeat(
+                            call.getRequest(), new SessionChannel(call.getSession())))));
     serve(
         service,
         Methods.GET_CLUSTER_MAP,
@@ -208,10 +218,20 @@ public final class CoordinatorService {
     }
     if (leader == null && term != 0) {
       LOG.info("Leading in term {}", term);
-      leader = new Leader(settings, loop, client, log, group);
+      leader = new Leader(settings, client.platform(), loop, this::probeServer, log, group);
       leaderTerm = term;
     }
     return Optional.ofNullable(leader);
+  }
+
+  private CompletableFuture<Empty> probeServer(Address address, VerifyRequest request) {
+    return client
+        .connect(address, Notification.Listener.NONE)
+        .thenCompose(
+            connection ->
+                connection
+                    .call(Methods.VERIFY, request, PROBE_TIMEOUT)
+                    .whenComplete((response, failure) -> connection.close()));
   }
 
   private RpcException newNotLeaderException() {
@@ -225,5 +245,17 @@ public final class CoordinatorService {
                     : "the leading coordinator is " + leaderAddress)
             .setLeaderAddress(leaderAddress)
             .build());
+  }
+
+  private record SessionChannel(Session session) implements ServerChannel {
+    @Override
+    public boolean isOpen() {
+      return session.isOpen();
+    }
+
+    @Override
+    public void requestHeartbeat() {
+      session.sendNotification(Methods.HEARTBEAT_REQUESTED, Empty.getDefaultInstance());
+    }
   }
 }

@@ -6,6 +6,7 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.ReplicatedLog;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.proto.ApplicationList;
@@ -18,8 +19,6 @@ import io.faro.transport.proto.RegisterApplicationResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.UpgradeStatus;
-import io.faro.transport.rpc.RpcClient;
-import io.faro.transport.rpc.Session;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,19 +54,20 @@ final class Leader {
 
   Leader(
       CoordinatorSettings settings,
+      Platform platform,
       EventLoop loop,
-      RpcClient client,
+      ServerVerifier.Prober prober,
       ReplicatedLog log,
       CoordinatorGroup group) {
     this.loop = loop;
     this.group = group;
-    clock = new LeaderClock(client.platform());
+    clock = new LeaderClock(platform);
     writer = new StateWriter(log, loop);
     state = writer.getState();
     membership = new Membership(settings, clock, writer);
     applications = new Applications(settings, clock, writer, membership);
     ServerVerifier verifier =
-        new ServerVerifier(loop, clock, membership, client, () -> scheduleAdvance());
+        new ServerVerifier(loop, clock, membership, prober, () -> scheduleAdvance());
     locks = new MaintenanceLocks(settings, clock, writer, membership, verifier);
     serverAdministration = new ServerAdministration(state, membership, locks, applications);
     groupAdministration = new GroupAdministration(writer, group);
@@ -106,13 +106,13 @@ final class Leader {
     writer.close();
   }
 
-  HeartbeatResponse handleHeartbeat(HeartbeatRequest request, Session session) {
+  HeartbeatResponse handleHeartbeat(HeartbeatRequest request, ServerChannel channel) {
     ServerRecord server = membership.getRegisteredServer(request);
     ServerActivity activity = membership.getActivity(server);
     if (!activity.hasHeartbeat() || affectsMaintenance(activity.getHeartbeat(), request)) {
       scheduleAdvance();
     }
-    server = membership.recordHeartbeat(server, request, session);
+    server = membership.recordHeartbeat(server, request, channel);
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     if (request.hasInventory()) {
       applications.recordInventory(request.getServerId(), request.getInventory(), response);

@@ -18,7 +18,6 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.ServerPhase;
-import io.faro.transport.rpc.Session;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -45,6 +44,9 @@ final class Membership {
   private ByteString encodedMap = ByteString.EMPTY;
   private long encodedMapVersion;
   private boolean broadcastDue;
+
+  /** When most of the fleet was last silent. Servers get a whole dead timeout to reconnect. */
+  private long lastIsolatedMillis;
 
   Membership(CoordinatorSettings settings, LeaderClock clock, StateWriter writer) {
     this.settings = settings;
@@ -91,11 +93,12 @@ final class Membership {
   }
 
   /** Records a heartbeat, and returns the updated record of its server. */
-  ServerRecord recordHeartbeat(ServerRecord server, HeartbeatRequest request, Session session) {
+  ServerRecord recordHeartbeat(
+      ServerRecord server, HeartbeatRequest request, ServerChannel channel) {
     if (request.getKnownMapVersion() > state.getCluster().getMapVersion()) {
       skipLostIds(request.getKnownMapVersion());
     }
-    getActivity(server).recordHeartbeat(request, session, clock.getMillis());
+    getActivity(server).recordHeartbeat(request, channel, clock.getMillis());
     boolean drained =
         request.getDrained() || request.getPhase() == ServerPhase.SERVER_PHASE_RESTARTING;
     boolean lostBlocks = request.getLossCount() > server.getLossCount();
@@ -119,7 +122,10 @@ final class Membership {
 
   /** Declares silent servers dead, and announces urgent map changes. */
   void tick() {
-    if (!isMostOfFleetSilent()) {
+    long nowMillis = clock.getMillis();
+    if (isMostOfFleetSilent()) {
+      lastIsolatedMillis = nowMillis;
+    } else if (nowMillis - lastIsolatedMillis > settings.deadTimeout().toMillis()) {
       for (ServerRecord server : List.copyOf(state.getServers())) {
         Duration timeout = server.getDrained() ? settings.restartTimeout() : settings.deadTimeout();
         if (!server.getDead()

@@ -1,9 +1,6 @@
 package io.faro.coordinator.leader;
 
-import io.faro.transport.Methods;
-import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.HeartbeatRequest;
-import io.faro.transport.rpc.Session;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from one incarnation of a server. It is not replicated. */
@@ -15,7 +12,7 @@ final class ServerActivity {
   private static final double RATE_SAMPLE_WEIGHT = 0.3;
 
   private HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
-  private @Nullable Session session;
+  private @Nullable ServerChannel channel;
   private long lastHeardMillis;
   private boolean heartbeatRequested;
   private long nextInventoryMillis;
@@ -28,7 +25,7 @@ final class ServerActivity {
     this.nextInventoryMillis = firstInventoryMillis;
   }
 
-  void recordHeartbeat(HeartbeatRequest request, Session requestSession, long nowMillis) {
+  void recordHeartbeat(HeartbeatRequest request, ServerChannel requestChannel, long nowMillis) {
     long sampleMillis = nowMillis - rateSampleMillis;
     if (!hasHeartbeat() || sampleMillis >= MIN_RATE_SAMPLE_MILLIS) {
       long pushedBytes = request.getLoad().getPushedBytes();
@@ -40,16 +37,16 @@ final class ServerActivity {
       rateSamplePushedBytes = pushedBytes;
     }
     heartbeat = request.hasInventory() ? request.toBuilder().clearInventory().build() : request;
-    session = requestSession;
+    channel = requestChannel;
     lastHeardMillis = nowMillis;
     heartbeatRequested = false;
   }
 
   /** Asks the server to send a heartbeat now, at most once between two heartbeats. */
   void requestHeartbeat() {
-    if (session != null && !heartbeatRequested) {
+    if (channel != null && !heartbeatRequested) {
       heartbeatRequested = true;
-      session.sendNotification(Methods.HEARTBEAT_REQUESTED, Empty.getDefaultInstance());
+      channel.requestHeartbeat();
     }
   }
 
@@ -63,7 +60,7 @@ final class ServerActivity {
   }
 
   boolean hasHeartbeat() {
-    return session != null;
+    return channel != null;
   }
 
   /** Returns the last heartbeat, without its inventory; the default instance before the first. */
@@ -77,7 +74,7 @@ final class ServerActivity {
 
   /** Returns whether the last heartbeat is recent and its connection is still open. */
   boolean isLive(long nowMillis) {
-    return session != null && session.isOpen() && getSilenceMillis(nowMillis) <= LIVE_MILLIS;
+    return channel != null && channel.isOpen() && getSilenceMillis(nowMillis) <= LIVE_MILLIS;
   }
 
   double getPushBytesPerSecond() {

@@ -3,27 +3,31 @@ package io.faro.coordinator.leader;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
-import io.faro.transport.Methods;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.VerifyRequest;
-import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that a server serves again, with a write and read probe of its disks. */
 final class ServerVerifier {
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
+
   private static final long RETRY_MILLIS = 200;
+
+  /** Sends a verify request to the server at an address. */
+  interface Prober {
+    CompletableFuture<Empty> probe(Address address, VerifyRequest request);
+  }
 
   private final EventLoop loop;
   private final LeaderClock clock;
   private final Membership membership;
-  private final RpcClient client;
+  private final Prober prober;
   private final Runnable resultListener;
   private final Map<Integer, Probe> probesByServerId = new HashMap<>();
 
@@ -31,12 +35,12 @@ final class ServerVerifier {
       EventLoop loop,
       LeaderClock clock,
       Membership membership,
-      RpcClient client,
+      Prober prober,
       Runnable resultListener) {
     this.loop = loop;
     this.clock = clock;
     this.membership = membership;
-    this.client = client;
+    this.prober = prober;
     this.resultListener = resultListener;
   }
 
@@ -74,13 +78,8 @@ final class ServerVerifier {
     }
     probesByServerId.put(Membership.getId(server), probe);
     VerifyRequest request = VerifyRequest.newBuilder().setIncarnation(probe.incarnation).build();
-    client
-        .connect(Address.parse(server.getMember().getAddress()), (id, message) -> {})
-        .thenCompose(
-            connection ->
-                connection
-                    .call(Methods.VERIFY, request, PROBE_TIMEOUT)
-                    .whenComplete((response, failure) -> connection.close()))
+    prober
+        .probe(Address.parse(server.getMember().getAddress()), request)
         .whenCompleteAsync(
             (response, failure) -> {
               probe.verdict =

@@ -20,6 +20,7 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.ConnectionPool;
 import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcService;
@@ -99,7 +100,9 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     this.receiverExecutor = platform.newBlockingExecutor("raft-receiver", RECEIVER_THREAD_COUNT);
     this.monitor =
         new PeerMonitor(
-            platform, new ConnectionPool(client, loop, (id, message) -> {}), address.toString());
+            platform,
+            new ConnectionPool(client, loop, Notification.Listener.NONE),
+            address.toString());
     this.groupManager = new GroupManager(loop, monitor, () -> getMember(), () -> describeSelf());
   }
 

@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -31,9 +32,12 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
-import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.Parser;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries Ratis's requests over Faro's authenticated transport, and passes those of both directions
@@ -46,16 +50,23 @@ final class RaftRpc implements RaftServerRpc {
         String address, Method<RaftMessage, RaftMessage> method, RaftMessage request);
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(RaftRpc.class);
+
   private final PeerIdentity identity;
   private final VoteGate gate;
   private final Sender sender;
   private final Map<RaftPeerId, String> addressesById = new ConcurrentHashMap<>();
-  private final Map<RaftPeerId, TermIndex> acknowledgedById = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, FollowerInfo> followersById = new ConcurrentHashMap<>();
 
   RaftRpc(PeerIdentity identity, VoteGate gate, Sender sender) {
     this.identity = identity;
     this.gate = gate;
     this.sender = sender;
+  }
+
+  /** Called when this leader starts to replicate to {@code follower}. */
+  void trackFollower(FollowerInfo follower) {
+    followersById.put(follower.getId(), follower);
   }
 
   /** Passes a received request to {@code server}, and returns its reply. */
@@ -96,36 +107,28 @@ final class RaftRpc implements RaftServerRpc {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
+    FollowerInfo follower =
+        Objects.requireNonNull(
+            followersById.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
     AppendEntriesReplyProto reply =
         send(
             PeerMethods.APPEND_ENTRIES,
             request.getServerRequest(),
             request,
             AppendEntriesReplyProto.parser());
-    RaftPeerId followerId = RaftPeerId.valueOf(request.getServerRequest().getReplyId());
-    if (reply.getResult() == AppendResult.SUCCESS) {
-      // A follower answers a heartbeat with the end of its log, which may hold stale entries, and
-      // Ratis 3.2 would count those as replicated. Only the entries of this request were compared.
-      long previousIndex = request.hasPreviousLog() ? request.getPreviousLog().getIndex() : -1;
-      reply =
-          request.getEntriesCount() > 0
-              ? reply
-              : reply.toBuilder().setNextIndex(previousIndex + 1).build();
-      acknowledgedById.put(
-          followerId, TermIndex.valueOf(request.getLeaderTerm(), reply.getNextIndex() - 1));
-    } else if (reply.getResult() == AppendResult.INCONSISTENCY) {
-      TermIndex acknowledged = acknowledgedById.remove(followerId);
-      if (acknowledged != null
-          && acknowledged.getTerm() == request.getLeaderTerm()
-          && reply.getNextIndex() <= acknowledged.getIndex()) {
-        // Ratis does not resend acknowledged entries, but an unchecked exception resets its
-        // appender.
-        throw new IllegalStateException(
-            "follower "
-                + followerId
-                + " has an old disk: it lacks entries up to "
-                + acknowledged.getIndex());
-      }
+
+    if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() == 0) {
+      // A follower answers a heartbeat with the end of its log, which may hold stale entries that
+      // were never compared. Ratis 3.2 would count those as replicated.
+      return reply.toBuilder().setNextIndex(follower.getNextIndex()).build();
+    }
+    if (reply.getResult() == AppendResult.INCONSISTENCY
+        && reply.getNextIndex() <= follower.getMatchIndex()) {
+      LOG.warn(
+          "Coordinator {} has an old disk: it lacks entries that it acknowledged",
+          follower.getPeer().getAddress());
+      // Ratis does not resend below the match index, and only this method lowers it.
+      follower.setSnapshotIndex(RaftLog.INVALID_LOG_INDEX);
     }
     return reply;
   }

@@ -6,6 +6,9 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
 
 /** Makes Ratis use {@link RaftRpc}. It is public because Ratis creates it by its class name. */
 public final class RaftRpcType implements RpcType {
@@ -24,10 +27,18 @@ public final class RaftRpcType implements RpcType {
 
   @Override
   public RpcFactory newFactory(Parameters parameters) {
+    RaftRpc rpc = parameters.getNonNull(RPC_PARAMETER, RaftRpc.class);
     return new ServerFactory() {
       @Override
+      public LogAppender newLogAppender(
+          RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        rpc.trackFollower(follower);
+        return LogAppender.newLogAppenderDefault(division, leader, follower);
+      }
+
+      @Override
       public RaftServerRpc newRaftServerRpc(RaftServer server) {
-        return parameters.getNonNull(RPC_PARAMETER, RaftRpc.class);
+        return rpc;
       }
 
       @Override

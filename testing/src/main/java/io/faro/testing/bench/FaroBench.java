@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import io.faro.cli.config.Logging;
 import io.faro.core.Address;
 import io.faro.core.config.Values;
+import io.faro.testing.bench.control.ControlPlaneScenario;
 import io.faro.testing.bench.upgrade.MergeCommand;
 import io.faro.testing.bench.upgrade.UpgradeScenario;
 import io.faro.testing.faults.CheckHistoryScenario;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Command;
       RecordLoadScenario.class,
       CheckHistoryScenario.class,
       SimulationScenario.class,
+      ControlPlaneScenario.class,
       CommandLine.HelpCommand.class,
     })
 public final class FaroBench {

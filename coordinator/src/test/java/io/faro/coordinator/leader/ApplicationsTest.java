@@ -1,0 +1,214 @@
+package io.faro.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.ApplicationRequest;
+import io.faro.transport.proto.ApplicationState;
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.EndApplicationRequest;
+import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RenewLeaseRequest;
+import io.faro.transport.proto.ShuffleDeletion;
+import io.faro.transport.proto.ShuffleUsage;
+import io.faro.transport.proto.WaitTimes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ApplicationsTest {
+  private final FakeCluster cluster = new FakeCluster(2);
+  private final FakeServer server = cluster.servers.get(0);
+  private final long applicationId = register("first");
+
+  @Test
+  void retriedRegistrationReturnsTheSameApplicationAfterFailover() {
+    cluster.failOver();
+    assertThat(register("first")).isEqualTo(applicationId);
+    assertThat(register("second")).isGreaterThan(applicationId);
+  }
+
+  @Test
+  void leaseExpiresOnlyWithoutRenewalActivityAndFailover() {
+    cluster.runSeconds(500);
+    renewLease(applicationId);
+    cluster.runSeconds(500);
+    cluster.failOver();
+    cluster.runSeconds(500);
+    reportUsage(server, newUsage(applicationId).setActive(true));
+    cluster.runSeconds(2_000);
+    reportUsage(server, newUsage(applicationId));
+    cluster.runSeconds(590);
+    assertThat(server.lastInventoryResponse.getEndedApplicationIdsList()).isEmpty();
+
+    cluster.runSeconds(15);
+    assertThat(server.lastInventoryResponse.getEndedApplicationIdsList())
+        .containsExactly(applicationId);
+    assertThat(describe("first").getState()).isEqualTo(ApplicationState.APPLICATION_STATE_EXPIRED);
+    assertThatThrownBy(() -> renewLease(applicationId)).hasMessageContaining("has ended");
+  }
+
+  @Test
+  void deletionReachesAServerThatWasDownUntilItHasAppliedIt() {
+    server.terminate();
+    renewLease(applicationId, newDeletion(3, 10));
+    renewLease(applicationId, newDeletion(3, 7));
+    cluster.failOver();
+    server.start();
+
+    reportUsage(
+        server,
+        newUsage(applicationId)
+            .addShuffles(ShuffleUsage.newBuilder().setShuffleId(3))
+            .addShuffles(ShuffleUsage.newBuilder().setShuffleId(4)));
+    assertThat(server.lastInventoryResponse.getDeletionsList()).containsExactly(newDeletion(3, 10));
+    reportUsage(
+        server,
+        newUsage(applicationId)
+            .addShuffles(ShuffleUsage.newBuilder().setShuffleId(3).setDeletedBelowAttemptId(10)));
+    assertThat(server.lastInventoryResponse.getDeletionsList()).isEmpty();
+  }
+
+  @Test
+  void applicationCannotDeleteAnotherApplicationsShuffle() {
+    long otherId = register("second");
+    renewLease(otherId, newDeletion(3, 10));
+    reportUsage(
+        server, newUsage(applicationId).addShuffles(ShuffleUsage.newBuilder().setShuffleId(3)));
+    assertThat(server.lastInventoryResponse.getDeletionsList()).isEmpty();
+  }
+
+  @Test
+  void deletionsAreBoundedAndEndWithTheirApplication() {
+    int limit = Applications.MAX_DELETIONS_PER_APPLICATION;
+    renewLease(
+        applicationId,
+        IntStream.range(0, limit)
+            .mapToObj(id -> newDeletion(id, 1))
+            .toArray(ShuffleDeletion[]::new));
+    renewLease(applicationId, newDeletion(limit, 1));
+    assertThat(readState().getDeletions(applicationId))
+        .hasSize(limit)
+        .containsKey(limit)
+        .doesNotContainKey(0);
+
+    cluster.call(
+        leader ->
+            leader.applications.evictApplication(
+                ApplicationRequest.newBuilder().setApplication("first").build()));
+    assertThat(readState().getDeletionCount()).isZero();
+  }
+
+  @Test
+  void quotaIsHalfOfTheFleetsSpaceAndUsageIsSummedOverServers() {
+    FakeServer otherServer = cluster.servers.get(1);
+    reportUsage(server, newUsage(applicationId).setStoredBytes(600));
+    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+    reportUsage(
+        otherServer,
+        newUsage(applicationId)
+            .setStoredBytes(401)
+            .setWaitTimes(WaitTimes.newBuilder().setFetchMillis(5)));
+    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList())
+        .containsExactly(applicationId);
+
+    reportUsage(otherServer);
+    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+    assertThat(describe("first").getStoredBytes()).isEqualTo(600);
+    assertThat(describe("first").getPeakStoredBytes()).isEqualTo(1_001);
+    assertThat(describe("first").getWaitTimes().getFetchMillis()).isPositive();
+  }
+
+  @Test
+  void recoveryFromAnOldLogRepeatsNoIdAndDeletesNothing() {
+    StateSnapshot survivor = cluster.log.getCommittedState();
+    FakeServer lostServer = cluster.addServer();
+    List<Long> issuedIds = new ArrayList<>(List.of(register("lost")));
+    for (int recovery = 0; recovery < 2; recovery++) {
+      cluster.runSeconds(5);
+      long mapVersion = cluster.getStatus().getMapVersion();
+      cluster.log.recoverFrom(survivor);
+      cluster.failOver();
+      issuedIds.add(register("after recovery " + recovery));
+      assertThat(cluster.getStatus().getMapVersion()).isGreaterThan(mapVersion);
+    }
+    reportUsage(
+        server,
+        issuedIds.stream()
+            .map(ApplicationsTest::newUsage)
+            .toArray(ApplicationUsage.Builder[]::new));
+
+    assertThat(issuedIds).isSorted().doesNotHaveDuplicates();
+    assertThat(server.lastInventoryResponse.getEndedApplicationIdsList()).isEmpty();
+    assertThat(cluster.getStatus(lostServer).getServerId()).isEqualTo(3);
+    cluster.call(
+        leader ->
+            leader.applications.endApplication(
+                EndApplicationRequest.newBuilder().setApplicationId(issuedIds.get(0)).build()));
+    cluster.runSeconds(3);
+    assertThat(server.lastInventoryResponse.getEndedApplicationIdsList())
+        .containsExactly(issuedIds.get(0));
+  }
+
+  @Test
+  void idThatTheLogLacksRevealsARestoredDisk() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    long lostId = register("lost");
+    cluster.log.restore(backup);
+    cluster.failOver();
+    renewLease(lostId);
+    assertThat(register("later")).isGreaterThan(lostId);
+  }
+
+  private long register(String id) {
+    return cluster.registerApplication(
+        RegisterApplicationRequest.newBuilder().setRequestId(id).setExternalId(id));
+  }
+
+  private void renewLease(long id, ShuffleDeletion... deletions) {
+    cluster.call(
+        leader ->
+            leader.renewLease(
+                RenewLeaseRequest.newBuilder()
+                    .setApplicationId(id)
+                    .addAllDeletions(List.of(deletions))
+                    .build()));
+  }
+
+  private ApplicationStatus describe(String id) {
+    return cluster.call(
+        leader ->
+            leader.applications.getApplication(
+                ApplicationRequest.newBuilder().setApplication(id).build()));
+  }
+
+  private void reportUsage(FakeServer reporter, ApplicationUsage.Builder... usages) {
+    reporter.inventory =
+        Inventory.newBuilder()
+            .addAllApplications(Stream.of(usages).map(ApplicationUsage.Builder::build).toList())
+            .build();
+    cluster.runSeconds(3);
+  }
+
+  private ClusterState readState() {
+    return ClusterState.fromSnapshot(cluster.log.getCommittedState());
+  }
+
+  private ShuffleDeletion newDeletion(int shuffleId, long belowAttemptId) {
+    return ShuffleDeletion.newBuilder()
+        .setApplicationId(applicationId)
+        .setShuffleId(shuffleId)
+        .setBelowAttemptId(belowAttemptId)
+        .build();
+  }
+
+  private static ApplicationUsage.Builder newUsage(long id) {
+    return ApplicationUsage.newBuilder().setApplicationId(id);
+  }
+}

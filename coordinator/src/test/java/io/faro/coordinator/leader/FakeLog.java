@@ -1,0 +1,81 @@
+package io.faro.coordinator.leader;
+
+import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.InitialStates;
+import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.core.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/** A log that commits after 2 ms. An entry in flight at a failover may commit later, or never. */
+final class FakeLog implements ReplicatedLog {
+  private final VirtualTime time;
+  private ClusterState state = new ClusterState();
+  private StateSnapshot initialState =
+      InitialStates.createCluster("cluster", Address.parseList("c1:1,c2:1,c3:1"));
+  private long term = 1;
+
+  FakeLog(VirtualTime time) {
+    this.time = time;
+  }
+
+  void startNextTerm() {
+    term++;
+  }
+
+  /** Continues with an empty log, as a group that was recovered from {@code survivor} does. */
+  void recoverFrom(StateSnapshot survivor) {
+    state = new ClusterState();
+    initialState =
+        InitialStates.recoverCluster(survivor, Address.parse("c1:1"), time.getEpochMillis());
+  }
+
+  /** Replaces the state without a recovery, as restoring a sole coordinator's disk does. */
+  void restore(StateSnapshot snapshot) {
+    state = ClusterState.fromSnapshot(snapshot);
+  }
+
+  @Override
+  public long getLeaderTerm() {
+    return term;
+  }
+
+  @Override
+  public String getLeaderAddress() {
+    return "";
+  }
+
+  @Override
+  public String describeMissingLeader() {
+    return "";
+  }
+
+  @Override
+  public StateSnapshot getCommittedState() {
+    return state.toSnapshot();
+  }
+
+  @Override
+  public StateSnapshot getInitialState() {
+    return initialState;
+  }
+
+  @Override
+  public CompletableFuture<Boolean> append(ChangeBatch batch) {
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    long appendTerm = term;
+    time.schedule(
+        Duration.ofMillis(2),
+        () -> {
+          if (appendTerm == term || time.getRandom().nextBoolean()) {
+            result.complete(state.applyBatch(batch));
+          } else {
+            result.completeExceptionally(new IOException("the leader changed"));
+          }
+        });
+    return result;
+  }
+}

@@ -1,0 +1,205 @@
+package io.faro.coordinator.leader;
+
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.DrainOrder;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.TargetVersionRequest;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** The control behaviour of a server and its supervisor. Tests set the fields to inject faults. */
+final class FakeServer {
+  final String name;
+  String address;
+  String version = "1";
+  Duration restartDelay = Duration.ofSeconds(1);
+  Set<String> installedVersions = Set.of("1", "2");
+  Set<String> unstartableVersions = Set.of();
+  boolean supervised = true;
+  boolean silent;
+  boolean writesCheckpoint = true;
+  String drainFailure = "";
+  String probeFailure = "";
+  long dirtyBytes;
+  long underReplicatedBytes;
+  long lossCount;
+  Inventory inventory = Inventory.getDefaultInstance();
+
+  int serverId;
+  long incarnation;
+  boolean running;
+  boolean drained;
+  int drainExitCount;
+  boolean flushedAhead;
+  RpcException refusal;
+  HeartbeatResponse lastResponse = HeartbeatResponse.getDefaultInstance();
+  HeartbeatResponse lastInventoryResponse = HeartbeatResponse.getDefaultInstance();
+
+  private final FakeCluster cluster;
+  private long checkpointIncarnation;
+  private long knownMapVersion;
+  private boolean registered;
+
+  FakeServer(FakeCluster cluster, String name) {
+    this.cluster = cluster;
+    this.name = name;
+    this.address = name + ":1";
+    cluster.time.scheduleRepeating(Duration.ofSeconds(1), this::sendRequest);
+  }
+
+  void start() {
+    incarnation = cluster.time.getRandom().nextLong(1, Long.MAX_VALUE);
+    running = true;
+    registered = false;
+    drained = false;
+    lossCount = 0;
+    sendRequest();
+  }
+
+  void crash() {
+    running = false;
+  }
+
+  /** A planned stop without a drain order, as on SIGTERM. */
+  void terminate() {
+    drained = true;
+    sendRequest();
+    checkpointIncarnation = writesCheckpoint ? incarnation : 0;
+    running = false;
+  }
+
+  RegisterServerRequest.Builder newRegistration() {
+    return RegisterServerRequest.newBuilder()
+        .setName(name)
+        .setClusterId(serverId == 0 ? "" : "cluster")
+        .setServerId(serverId)
+        .setAddress(address)
+        .setVersion(version)
+        .setIncarnation(incarnation)
+        .setRecoveredIncarnation(checkpointIncarnation)
+        .setMaxDiskFormat(Integer.parseInt(version));
+  }
+
+  private void sendRequest() {
+    if (!running || silent) {
+      return;
+    }
+    long sender = incarnation;
+    CompletableFuture<?> exchange = registered ? sendHeartbeat(sender) : register(sender);
+    exchange.exceptionally(
+        failure -> {
+          RpcException cause = RpcException.from(failure);
+          registered &= cause.getCode() != ErrorCode.ERROR_CODE_NOT_FOUND;
+          refusal = cause;
+          return null;
+        });
+  }
+
+  private CompletableFuture<?> register(long sender) {
+    return cluster
+        .submit(leader -> leader.membership.registerServer(newRegistration().build()))
+        .thenAcceptAsync(
+            response -> {
+              serverId = response.getServerId();
+              registered = sender == incarnation;
+              sendRequest();
+            },
+            cluster.time);
+  }
+
+  private CompletableFuture<?> sendHeartbeat(long sender) {
+    HeartbeatRequest.Builder request =
+        HeartbeatRequest.newBuilder()
+            .setServerId(serverId)
+            .setIncarnation(sender)
+            .setPhase(
+                drained ? ServerPhase.SERVER_PHASE_DRAINING : ServerPhase.SERVER_PHASE_SERVING)
+            .setDrained(drained)
+            .setKnownMapVersion(knownMapVersion)
+            .setUnderReplicatedBytes(underReplicatedBytes)
+            .setLossCount(lossCount)
+            .setFailure(lastResponse.hasDrainOrder() ? drainFailure : "")
+            .setLoad(
+                ServerLoad.newBuilder()
+                    .setBufferCapacityBytes(100)
+                    .setDirtyBytes(dirtyBytes)
+                    .addDisks(DiskReport.newBuilder().setFreeBytes(1_000)));
+    if (lastResponse.getSendInventory()) {
+      request.setInventory(inventory);
+    }
+    ServerChannel channel =
+        new ServerChannel() {
+          @Override
+          public boolean isOpen() {
+            return running && sender == incarnation;
+          }
+
+          @Override
+          public void requestHeartbeat() {
+            cluster.time.execute(() -> sendRequest());
+          }
+        };
+    return cluster
+        .submit(leader -> leader.handleHeartbeat(request.build(), channel))
+        .thenAcceptAsync(
+            response -> {
+              if (channel.isOpen()) {
+                lastInventoryResponse = request.hasInventory() ? response : lastInventoryResponse;
+                obey(response);
+              }
+            },
+            cluster.time);
+  }
+
+  private void obey(HeartbeatResponse response) {
+    lastResponse = response;
+    flushedAhead |= response.getFlushAhead() && drainExitCount == 0;
+    knownMapVersion =
+        Math.max(
+            knownMapVersion,
+            ProtoConversions.decodeClusterMap(response.getMemberList()).getVersion());
+    DrainOrder order = response.getDrainOrder();
+    drained = order.getIncarnation() == incarnation && drainFailure.isEmpty();
+    if (drained && !order.getAwaitSignal()) {
+      drainExitCount++;
+      cluster.recordDrainExit(this);
+      terminate();
+      scheduleRestart(order.getTargetVersion());
+    }
+  }
+
+  /** Starts the version that the coordinator names, or else the one from the drain order. */
+  private void scheduleRestart(String orderedVersion) {
+    cluster.time.schedule(
+        restartDelay,
+        () ->
+            cluster
+                .submit(
+                    leader ->
+                        leader.upgradeCommands.getTargetVersion(
+                            TargetVersionRequest.newBuilder().setName(name).build()))
+                .handle(
+                    (response, failure) ->
+                        failure != null || response.getTargetVersion().isEmpty()
+                            ? orderedVersion
+                            : response.getTargetVersion())
+                .thenAccept(
+                    target -> {
+                      version = installedVersions.contains(target) ? target : version;
+                      if (supervised && unstartableVersions.contains(version)) {
+                        scheduleRestart(target);
+                      } else if (supervised) {
+                        start();
+                      }
+                    }));
+  }
+}

@@ -1,0 +1,111 @@
+package io.faro.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.AcquireLockRequest;
+import io.faro.transport.proto.AcquireLockResponse;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ReleaseLockRequest;
+import io.faro.transport.proto.ReleaseLockResponse;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class MaintenanceLocksTest {
+  private final FakeCluster cluster = new FakeCluster(21);
+  private final FakeServer server = cluster.servers.get(0);
+
+  @Test
+  void lockDrainsAndIsReleasedOnlyAfterVerification() {
+    assertThat(acquire("s1").getDrained()).isFalse();
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getDrained()).isTrue();
+    assertThat(server.running).isTrue();
+
+    server.terminate();
+    cluster.failOver();
+    cluster.runSeconds(30);
+    assertThat(release("s1").getWaitingReason()).isEqualTo("server 's1' is not serving yet");
+    server.probeFailure = "disk error";
+    server.start();
+    cluster.runSeconds(2);
+    assertThat(release("s1").getWaitingReason()).contains("disk error");
+
+    server.probeFailure = "";
+    cluster.runSeconds(2);
+    assertThat(cluster.getStatus().getLocksList()).isEmpty();
+    assertThat(release("s1").getReleased()).isTrue();
+    assertThat(cluster.getStatus(server).getRepairEpoch()).isZero();
+  }
+
+  @Test
+  void releaseWithoutARestartWithdrawsTheDrain() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    release("s1");
+    cluster.runSeconds(3);
+    assertThat(release("s1").getReleased()).isTrue();
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_ACTIVE);
+  }
+
+  @Test
+  void oneDomainIsAdmittedAtATime() {
+    acquire("s1");
+    assertThat(acquire("s21").hasLock()).isTrue();
+    assertThat(acquire("s2").getWaitingReason()).contains("holds servers of domain 0");
+    assertThatThrownBy(() -> acquire("s2", "s3")).hasMessageContaining("one upgrade domain");
+  }
+
+  @Test
+  void admissionWaitsForRepairAndHeadroomButNotForADeadServer() {
+    cluster.servers.get(5).crash();
+    assertThat(acquire("s1").getWaitingReason())
+        .contains("'s6' of domain 5 is restarting or silent");
+    cluster.time.runUntil(
+        () -> ClusterState.fromSnapshot(cluster.log.getCommittedState()).findServer(6).getDead());
+    assertThat(acquire("s1").getWaitingReason()).contains("has not yet checked its blocks");
+
+    server.underReplicatedBytes = 7;
+    cluster.runSeconds(3);
+    assertThat(acquire("s1").getWaitingReason()).contains("7 under-replicated bytes");
+    server.underReplicatedBytes = 0;
+    cluster.servers.forEach(each -> each.dirtyBytes = 95);
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getWaitingReason()).contains("95% full");
+    cluster.servers.forEach(each -> each.dirtyBytes = 70);
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").hasLock()).isTrue();
+  }
+
+  @Test
+  void expiredLockStartsRepair() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.terminate();
+    cluster.runSeconds(50);
+    acquire("s1");
+    cluster.runSeconds(58);
+    assertThat(cluster.getStatus(server).getStatus())
+        .isEqualTo(MemberStatus.MEMBER_STATUS_MAINTENANCE);
+    cluster.runSeconds(3);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_DEAD);
+    assertThat(cluster.getStatus().getLocksList()).isEmpty();
+  }
+
+  private AcquireLockResponse acquire(String... names) {
+    return cluster.call(
+        leader ->
+            leader.locks.acquireLock(
+                AcquireLockRequest.newBuilder()
+                    .addAllServers(List.of(names))
+                    .setTtlMillis(60_000)
+                    .build()));
+  }
+
+  private ReleaseLockResponse release(String name) {
+    return cluster.call(
+        leader ->
+            leader.locks.releaseLock(ReleaseLockRequest.newBuilder().addServers(name).build()));
+  }
+}

@@ -1,0 +1,186 @@
+package io.faro.coordinator.leader;
+
+import static io.faro.transport.proto.ErrorCode.ERROR_CODE_FAILED_PRECONDITION;
+import static io.faro.transport.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+import static io.faro.transport.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
+import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_ACTIVE;
+import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_DEAD;
+import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_DECOMMISSIONING;
+import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_MAINTENANCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RemoveServerRequest;
+import io.faro.transport.proto.RenewLeaseRequest;
+import io.faro.transport.proto.ServerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final FakeCluster cluster = new FakeCluster(4);
+  private final FakeServer server = cluster.servers.get(1);
+
+  @Test
+  void silentServerIsDeadAfterTheTimeoutAndActiveWhenItReturns() {
+    server.silent = true;
+    cluster.runSeconds(8);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_ACTIVE);
+    cluster.runSeconds(3);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_DEAD);
+
+    server.silent = false;
+    cluster.runSeconds(2);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_ACTIVE);
+    assertThat(cluster.getStatus(server).getRepairEpoch()).isZero();
+  }
+
+  @Test
+  void failoverPauseAndIsolationOfTheLeaderChangeNoStatus() {
+    long mapVersion = cluster.getStatus().getMapVersion();
+    server.silent = true;
+    cluster.time.pauseFor(Duration.ofMinutes(30));
+    cluster.runSeconds(8);
+    cluster.failOver();
+    cluster.runSeconds(8);
+    server.silent = false;
+    cluster.runSeconds(2);
+
+    cluster.servers.forEach(each -> each.silent = true);
+    cluster.runSeconds(60);
+    for (FakeServer reconnected : cluster.servers) {
+      reconnected.silent = false;
+      cluster.runSeconds(1);
+    }
+    cluster.runSeconds(20);
+    assertThat(cluster.getStatus().getMapVersion()).isEqualTo(mapVersion);
+  }
+
+  @Test
+  void plannedStopStartsNoRepairUntilTheRestartTimeout() {
+    server.terminate();
+    cluster.runSeconds(90);
+    cluster.failOver();
+    cluster.runSeconds(90);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_MAINTENANCE);
+    server.start();
+    cluster.runSeconds(1);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_ACTIVE);
+    assertThat(cluster.getStatus(server).getRepairEpoch()).isZero();
+
+    server.terminate();
+    cluster.runSeconds(301);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_DEAD);
+  }
+
+  @Test
+  void repairEpochRisesAfterCrashLostBlocksAndEmptyDisks() {
+    ServerStatus original = cluster.getStatus(server);
+    List<Long> epochs = new ArrayList<>(List.of(original.getRepairEpoch()));
+    List<Runnable> faults =
+        List.of(
+            server::start,
+            () -> server.lossCount++,
+            () -> {
+              server.serverId = 0;
+              server.address = "elsewhere:2";
+              server.start();
+            });
+    for (Runnable fault : faults) {
+      fault.run();
+      cluster.runSeconds(2);
+      epochs.add(cluster.getStatus(server).getRepairEpoch());
+    }
+    cluster.failOver();
+    cluster.runSeconds(2);
+
+    assertThat(epochs)
+        .isSorted()
+        .doesNotHaveDuplicates()
+        .endsWith(cluster.getStatus(server).getRepairEpoch());
+    assertThat(server.serverId).isEqualTo(original.getServerId());
+    assertThat(cluster.getStatus(server).getDomain()).isEqualTo(original.getDomain());
+    assertThat(cluster.getStatus(server).getAddress()).isEqualTo("elsewhere:2");
+  }
+
+  @Test
+  void conflictingIdentitiesAreRefused() {
+    assertRegistrationRefused(
+        server.newRegistration().setClusterId("other"),
+        ERROR_CODE_FAILED_PRECONDITION,
+        "cluster other");
+    assertRegistrationRefused(
+        server.newRegistration().setName("s3"),
+        ERROR_CODE_FAILED_PRECONDITION,
+        "belong to server 2");
+    assertRegistrationRefused(
+        server.newRegistration().setName("a\nb"), ERROR_CODE_INVALID_ARGUMENT, "control character");
+    assertRegistrationRefused(
+        server.newRegistration().setServerId(0).setIncarnation(7).setAddress("twin:1"),
+        ERROR_CODE_UNAVAILABLE,
+        "unique");
+
+    RegisterServerRequest.Builder delayedRequest = server.newRegistration();
+    server.start();
+    cluster.runSeconds(1);
+    assertRegistrationRefused(delayedRequest, ERROR_CODE_FAILED_PRECONDITION, "a later process");
+  }
+
+  @Test
+  void serverIsRemovedOnlyAfterItsDecommissionAndItsIdIsNotReused() {
+    DecommissionServerRequest decommission =
+        DecommissionServerRequest.newBuilder().setServer("2").build();
+    Function<Leader, Empty> removal =
+        leader ->
+            leader.serverAdministration.removeServer(
+                RemoveServerRequest.newBuilder().setServer("s2").build());
+    ServerStatus started =
+        cluster.call(leader -> leader.serverAdministration.decommissionServer(decommission));
+    assertThat(started.getStatus()).isEqualTo(MEMBER_STATUS_DECOMMISSIONING);
+    assertThat(started.getDecommissioned()).isFalse();
+    server.underReplicatedBytes = 5;
+    cluster.runSeconds(3);
+    cluster.assertRefused(
+        removal, ERROR_CODE_FAILED_PRECONDITION, "neither dead nor decommissioned");
+
+    server.underReplicatedBytes = 0;
+    cluster.runSeconds(2);
+    cluster.call(removal);
+    cluster.runSeconds(2);
+    assertThat(server.refusal).hasMessageContaining("was removed");
+    server.serverId = 0;
+    server.start();
+    cluster.runSeconds(1);
+    assertThat(server.serverId).isEqualTo(5);
+  }
+
+  @Test
+  void serverLoadsRankBusyAndStoppedServers() {
+    server.dirtyBytes = 80;
+    cluster.servers.get(2).terminate();
+    long applicationId =
+        cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
+    cluster.runSeconds(2);
+    ByteString loads =
+        cluster
+            .call(
+                leader ->
+                    leader.renewLease(
+                        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build()))
+            .getServerLoads();
+    assertThat(loads.toByteArray()).containsExactly(255, 0, 101, 255, 0);
+  }
+
+  private void assertRegistrationRefused(
+      RegisterServerRequest.Builder request, ErrorCode expectedCode, String expectedText) {
+    cluster.assertRefused(
+        leader -> leader.membership.registerServer(request.build()), expectedCode, expectedText);
+  }
+}

@@ -1,0 +1,122 @@
+package io.faro.testing.bench.control;
+
+import io.faro.core.Address;
+import io.faro.core.Version;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.CoordinatorClient;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerPhase;
+import java.time.Duration;
+
+/** The control traffic of one server, on a connection of its own. It stores no data. */
+final class SyntheticServer {
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration RESTART_TIME = Duration.ofMillis(500);
+  private static final int DISK_COUNT = 4;
+
+  private final ControlLoad load;
+  private final EventLoop loop;
+  private final RegisterServerRequest.Builder registration;
+  private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
+  private CoordinatorClient client;
+  private boolean busy = true;
+  private boolean resendAtOnce;
+  private boolean inventoryRequested;
+
+  /** {@code address} answers the coordinator's probes. */
+  SyntheticServer(ControlLoad load, EventLoop loop, String name, Address address) {
+    this.load = load;
+    this.loop = loop;
+    this.registration =
+        RegisterServerRequest.newBuilder()
+            .setName(name)
+            .setAddress(address.toString())
+            .setVersion(Version.CURRENT);
+    this.client = connect();
+    ServerLoad.Builder serverLoad =
+        heartbeat.getLoadBuilder().setBufferCapacityBytes(100L << 30).setDirtyBytes(5L << 30);
+    for (int disk = 0; disk < DISK_COUNT; disk++) {
+      serverLoad.addDisks(
+          DiskReport.newBuilder()
+              .setPath("/data/" + disk)
+              .setState("writable")
+              .setCapacityBytes(4L << 40)
+              .setFreeBytes(3L << 40));
+    }
+  }
+
+  void start() {
+    register();
+    loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
+  }
+
+  private CoordinatorClient connect() {
+    return load.newClient(
+        loop,
+        Principal.of(Role.CLUSTER),
+        Methods.HEARTBEAT_REQUESTED.newListener(empty -> loop.execute(this::sendHeartbeat)));
+  }
+
+  private void register() {
+    registration
+        .setRecoveredIncarnation(registration.getIncarnation())
+        .setIncarnation(registration.getIncarnation() + 1);
+    load.call(client, Methods.REGISTER_SERVER, registration.build())
+        .thenAccept(
+            response -> {
+              registration
+                  .setClusterId(response.getClusterId())
+                  .setServerId(response.getServerId());
+              heartbeat
+                  .setServerId(response.getServerId())
+                  .setIncarnation(registration.getIncarnation())
+                  .clearKnownMapVersion()
+                  .clearPhase();
+              busy = false;
+              sendHeartbeat();
+            });
+  }
+
+  private void sendHeartbeat() {
+    resendAtOnce = busy;
+    if (busy) {
+      return;
+    }
+    busy = true;
+    HeartbeatRequest.Builder request = heartbeat.clone();
+    if (inventoryRequested) {
+      request.setInventory(load.getInventory(heartbeat.getServerId()));
+    }
+    load.call(client, Methods.HEARTBEAT, request.build()).thenAccept(this::handleResponse);
+  }
+
+  private void handleResponse(HeartbeatResponse response) {
+    inventoryRequested = response.getSendInventory();
+    heartbeat.setKnownMapVersion(
+        Math.max(heartbeat.getKnownMapVersion(), load.readMapVersion(response.getMemberList())));
+    if (response.getDrainOrder().getIncarnation() == registration.getIncarnation()) {
+      load.call(
+              client,
+              Methods.HEARTBEAT,
+              heartbeat.setPhase(ServerPhase.SERVER_PHASE_RESTARTING).build())
+          .thenRun(
+              () -> {
+                client.close();
+                client = connect();
+                loop.schedule(RESTART_TIME, this::register);
+              });
+      return;
+    }
+    busy = false;
+    if (resendAtOnce) {
+      sendHeartbeat();
+    }
+  }
+}

@@ -1,0 +1,336 @@
+package io.faro.testing.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.faro.cli.admin.AdminClient;
+import io.faro.cli.admin.AdminOptions;
+import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
+import io.faro.cli.local.LocalNode;
+import io.faro.coordinator.CoordinatorOptions;
+import io.faro.coordinator.CoordinatorProcess;
+import io.faro.core.config.Configuration;
+import io.faro.testing.harness.TemporaryDirectory;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.CoordinatorRequest;
+import io.faro.transport.proto.CoordinatorState;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ListApplicationsRequest;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.rpc.RpcException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three coordinator processes through failures of processes and disks. */
+@Timeout(240)
+class CoordinatorGroupIT {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  private final List<Long> applicationIds = new ArrayList<>();
+  private LocalCluster cluster;
+  private AdminClient admin;
+  private AdminClient driver;
+  private LocalNode leader;
+  private LocalNode firstFollower;
+  private LocalNode secondFollower;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            LocalClusterSpec.builder(directory.resolve("cluster"))
+                .serverCount(0)
+                .coordinatorCount(3)
+                .build());
+    admin = cluster.getAdminClient();
+    driver = AdminOptions.createClient(cluster.getClientProperties(), TIMEOUT);
+    waitForGroup(3);
+    registerApplications();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    driver.close();
+    cluster.close();
+  }
+
+  @Test
+  void stateSurvivesLossOfTheLeaderAndRestartOfAll() throws Exception {
+    stop(leader);
+    registerApplications();
+    // The remaining follower has watched this one, so the two form a quorum without the third.
+    firstFollower.kill();
+    registerApplications();
+    leader.release();
+    waitForGroup(3);
+
+    leader.sendSignal("STOP");
+    registerApplications();
+    leader.sendSignal("CONT");
+    waitForGroup(3);
+
+    cluster.getCoordinators().forEach(CoordinatorGroupIT::stop);
+    cluster.getCoordinators().forEach(LocalNode::release);
+    waitForGroup(3);
+    assertNoApplicationIsLost();
+  }
+
+  @Test
+  void erasedCoordinatorsRejoinAsNewPeersFromASnapshot() throws Exception {
+    List<String> originalPeerIds = listPeerIds();
+    // A planned stop writes a snapshot.
+    cluster.getCoordinators().forEach(LocalNode::hold);
+    cluster.getCoordinators().forEach(LocalNode::terminate);
+    for (LocalNode node : cluster.getCoordinators()) {
+      stop(node);
+      TemporaryDirectory.deleteRecursively(getDataDirectory(node));
+      cluster.getCoordinators().forEach(LocalNode::release);
+      waitForGroup(3);
+      registerApplications();
+    }
+    assertThat(listPeerIds()).doesNotContainAnyElementsOf(originalPeerIds);
+    assertNoApplicationIsLost();
+  }
+
+  @Test
+  void oldDiskDoesNotVoteAndCatchesUp() throws Exception {
+    LocalNode restored = firstFollower;
+    LocalNode lagging = secondFollower;
+    Path backup = directory.resolve("backup");
+    stop(restored);
+    copyDirectory(getDataDirectory(restored), backup);
+    restored.release();
+    waitForGroup(3);
+    stop(lagging);
+    registerApplications();
+
+    // Only the leader now has the last applications, and the other two would be a majority.
+    stop(leader);
+    restoreDisk(restored, backup);
+    lagging.release();
+    for (LocalNode node : List.of(restored, lagging)) {
+      waitForRefusal(node, "does not vote until it hears from [" + leader.getAddress() + "]");
+    }
+    assertNoLeaderIsElected();
+    leader.release();
+    waitForGroup(3);
+    assertNoApplicationIsLost();
+
+    // A leader that remembers the lost acknowledgements refills the disk too.
+    transferLeadership(lagging);
+    registerApplications();
+    restoreDisk(restored, backup);
+    waitForGroup(3);
+    transferLeadership(restored);
+    assertNoApplicationIsLost();
+  }
+
+  @Test
+  void quorumLossNeedsRecoveryWhichRepeatsNoId() throws Exception {
+    LocalNode survivor = firstFollower;
+    // Stopping the other follower first ensures that the survivor has acknowledged everything.
+    stop(secondFollower);
+    registerApplications();
+    stop(survivor);
+    Path backup = directory.resolve("backup");
+    copyDirectory(getDataDirectory(survivor), backup);
+    survivor.release();
+    secondFollower.release();
+    long lostId = registerApplication();
+
+    for (LocalNode node : List.of(leader, secondFollower)) {
+      stop(node);
+      TemporaryDirectory.deleteRecursively(getDataDirectory(node));
+    }
+    restoreDisk(survivor, backup);
+    leader.release();
+    secondFollower.release();
+    waitForRefusal(leader, "has an empty data-dir");
+    waitForRefusal(survivor, "knows no leader");
+    assertNoLeaderIsElected();
+
+    stop(survivor);
+    CoordinatorProcess.recover(
+        Configuration.parse(
+            PropertiesFiles.read(survivor.getConfigurationFile()), CoordinatorOptions.ALL));
+    survivor.release();
+    waitForGroup(3);
+    assertNoApplicationIsLost();
+    assertThat(registerApplication()).isGreaterThan(lostId);
+  }
+
+  @Test
+  void leaderIsReplacedByAnAddedCoordinator() throws Exception {
+    LocalNode added = cluster.addCoordinator();
+    LocalNode removed = leader;
+    assertThat(admin.call(AdminMethods.ADD_COORDINATOR, newRequest(added)).getCoordinatorsCount())
+        .isEqualTo(4);
+    assertThat(
+            admin.call(AdminMethods.REMOVE_COORDINATOR, newRequest(removed)).getCoordinatorsList())
+        .extracting(CoordinatorStatus::getAddress)
+        .hasSize(3)
+        .doesNotContain(removed.getAddress().toString());
+    await().atMost(TIMEOUT).until(() -> removed.getPid().isEmpty());
+
+    transferLeadership(added);
+    stop(firstFollower);
+    registerApplications();
+    assertNoApplicationIsLost();
+    assertThat(removed.getStartCount()).isEqualTo(1);
+  }
+
+  /** Waits until every member is ready, and records their roles. */
+  private void waitForGroup(int memberCount) {
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(RpcException.class)
+        .untilAsserted(
+            () -> {
+              List<CoordinatorStatus> members = admin.getStatus().getCoordinatorsList();
+              List<LocalNode> followers =
+                  findNodes(members, CoordinatorState.COORDINATOR_STATE_FOLLOWER);
+              assertThat(followers)
+                  .as("the followers of %s", members)
+                  .hasSize(memberCount - 1)
+                  .allMatch(LocalNode::isReady);
+              assertThat(followers).allMatch(this::isCaughtUp);
+              leader = findNodes(members, CoordinatorState.COORDINATOR_STATE_LEADER).get(0);
+              firstFollower = followers.get(0);
+              secondFollower = followers.get(1);
+            });
+  }
+
+  /** Asks the process itself, because the leader's last poll may predate its restart. */
+  private boolean isCaughtUp(LocalNode node) {
+    try {
+      URI.create("http://" + node.getHttpAddress() + "/ready").toURL().openStream().close();
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private List<LocalNode> findNodes(List<CoordinatorStatus> members, CoordinatorState state) {
+    List<String> addresses =
+        members.stream()
+            .filter(member -> member.getState() == state)
+            .map(CoordinatorStatus::getAddress)
+            .toList();
+    return cluster.getCoordinators().stream()
+        .filter(node -> addresses.contains(node.getAddress().toString()))
+        .toList();
+  }
+
+  private void waitForRefusal(LocalNode node, String expectedText) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(
+                        () ->
+                            admin.callNode(
+                                node.getAddress(),
+                                AdminMethods.GET_STATUS,
+                                Empty.getDefaultInstance()))
+                    .hasMessageContaining(expectedText));
+  }
+
+  /** The client's timeout spans at least two election timeouts. */
+  private void assertNoLeaderIsElected() {
+    try (AdminClient client =
+        AdminOptions.createClient(
+            PropertiesFiles.read(cluster.getDirectory().getAdminPropertiesFile()),
+            Duration.ofSeconds(4))) {
+      assertThatThrownBy(client::getStatus).hasMessageContaining("no coordinator");
+    }
+  }
+
+  private void assertNoApplicationIsLost() {
+    assertThat(applicationIds).isSorted().doesNotHaveDuplicates();
+    assertThat(
+            admin
+                .call(AdminMethods.LIST_APPLICATIONS, ListApplicationsRequest.getDefaultInstance())
+                .getApplicationsList())
+        .extracting(ApplicationStatus::getApplicationId)
+        .containsExactlyInAnyOrderElementsOf(applicationIds);
+  }
+
+  private void registerApplications() {
+    IntStream.range(0, 10).forEach(index -> applicationIds.add(registerApplication()));
+  }
+
+  private long registerApplication() {
+    return driver
+        .call(
+            Methods.REGISTER_APPLICATION,
+            RegisterApplicationRequest.newBuilder()
+                .setRequestId(UUID.randomUUID().toString())
+                .build())
+        .getApplicationId();
+  }
+
+  private void transferLeadership(LocalNode target) {
+    assertThat(
+            findNodes(
+                admin.call(AdminMethods.TRANSFER_LEADER, newRequest(target)).getCoordinatorsList(),
+                CoordinatorState.COORDINATOR_STATE_LEADER))
+        .containsExactly(target);
+  }
+
+  private List<String> listPeerIds() {
+    return admin.getStatus().getCoordinatorsList().stream()
+        .map(CoordinatorStatus::getPeerId)
+        .toList();
+  }
+
+  private static void stop(LocalNode node) {
+    node.hold();
+    node.kill();
+  }
+
+  private static void restoreDisk(LocalNode node, Path backup) throws IOException {
+    stop(node);
+    TemporaryDirectory.deleteRecursively(getDataDirectory(node));
+    copyDirectory(backup, getDataDirectory(node));
+    node.release();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  private static Path getDataDirectory(LocalNode node) {
+    return node.getDataDirectories().get(0);
+  }
+
+  private static CoordinatorRequest newRequest(LocalNode node) {
+    return CoordinatorRequest.newBuilder().setAddress(node.getAddress().toString()).build();
+  }
+}
