@@ -210,7 +210,7 @@ public final class CoordinatorProcess {
             true,
             () ->
                 service
-                    .getStatus()
+                    .fetchStatus()
                     .thenApplyAsync(
                         status ->
                             new HttpRoute.Response(

@@ -43,11 +43,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class CoordinatorService {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   private final CoordinatorSettings settings;
   private final EventLoop loop;
-  private final RpcClient client;
+  private final Platform platform;
+  private final Network network;
   private final Supplier<KeyRing> keyRing;
   private final ReplicatedLog log;
   private final CoordinatorGroup group;
@@ -64,8 +65,8 @@ public final class CoordinatorService {
       CoordinatorGroup group) {
     this.settings = settings;
     this.loop = platform.newEventLoop("coordinator");
-    this.client =
-        new RpcClient(platform, network, () -> keyRing.get().issue(Principal.of(Role.CLUSTER)));
+    this.platform = platform;
+    this.network = network;
     this.keyRing = keyRing;
     this.log = log;
     this.group = group;
@@ -82,6 +83,18 @@ public final class CoordinatorService {
   /** Returns the status, or fails with {@code NOT_LEADER}. */
   public CompletableFuture<ClusterStatus> getStatus() {
     return submit(Leader::describeCluster);
+  }
+
+  /** Returns the status, which a follower requests from the leader. */
+  public CompletableFuture<ClusterStatus> fetchStatus() {
+    String leaderAddress = log.getLeaderAddress();
+    return leaderAddress.isEmpty()
+        ? getStatus()
+        : callOnce(
+            Role.MONITOR,
+            Address.parse(leaderAddress),
+            AdminMethods.GET_STATUS,
+            Empty.getDefaultInstance());
   }
 
   private void serveCluster(RpcService service) {
@@ -218,19 +231,24 @@ public final class CoordinatorService {
     }
     if (leader == null && term != 0) {
       LOG.info("Leading in term {}", term);
-      leader = new Leader(settings, client.platform(), loop, this::probeServer, log, group);
+      leader = new Leader(settings, platform, loop, this::probeServer, log, group);
       leaderTerm = term;
     }
     return Optional.ofNullable(leader);
   }
 
   private CompletableFuture<Empty> probeServer(Address address, VerifyRequest request) {
-    return client
+    return callOnce(Role.CLUSTER, address, Methods.VERIFY, request);
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callOnce(
+      Role role, Address address, Method<Q, R> method, Q request) {
+    return new RpcClient(platform, network, () -> keyRing.get().issue(Principal.of(role)))
         .connect(address, Notification.Listener.NONE)
         .thenCompose(
             connection ->
                 connection
-                    .call(Methods.VERIFY, request, PROBE_TIMEOUT)
+                    .call(method, request, CALL_TIMEOUT)
                     .whenComplete((response, failure) -> connection.close()));
   }
 

@@ -199,7 +199,8 @@ final class UpgradeCommands {
 
   /**
    * Returns the version that a process must start with: the target of a step that is restarting, or
-   * of a rollback step whose process may be unable to start and receive a drain order.
+   * of any unfinished rollback step, whose process may be unable to start and receive a drain
+   * order.
    */
   TargetVersionResponse getTargetVersion(TargetVersionRequest request) {
     UpgradeStatus status = state.getUpgrade().getStatus();
@@ -207,9 +208,7 @@ final class UpgradeCommands {
     for (UpgradeStep step : status.getStepsList()) {
       if (step.getName().equals(request.getName())
           && (step.getState() == StepState.STEP_STATE_RESTARTING
-              || (status.getRollback()
-                  && step.getRetry()
-                  && step.getState() != StepState.STEP_STATE_DONE))) {
+              || (status.getRollback() && step.getState() != StepState.STEP_STATE_DONE))) {
         response.setTargetVersion(step.getTargetVersion());
       }
     }
