@@ -8,6 +8,11 @@ import io.faro.transport.rpc.RpcException;
 /** The phase that request handlers see. Only the control loop changes it. */
 final class PhaseState {
   private volatile ServerPhase phase = ServerPhase.SERVER_PHASE_RECOVERING;
+  private volatile long startMapVersion;
+
+  void setStartMapVersion(long version) {
+    startMapVersion = version;
+  }
 
   ServerPhase get() {
     return phase;
@@ -21,7 +26,7 @@ final class PhaseState {
   }
 
   PhaseNotice toNotice() {
-    return PhaseNotice.newBuilder().setPhase(phase).build();
+    return PhaseNotice.newBuilder().setPhase(phase).setStartMapVersion(startMapVersion).build();
   }
 
   boolean acceptsPushes() {

@@ -78,6 +78,7 @@ final class ServerState {
     this.forwarder = new Forwarder(forwardConnections);
     this.handlers =
         new RequestHandlers(platform, settings, incarnation, store, repair, forwarder, counters);
+    handlers.phase.setStartMapVersion(clusterMap.getVersion());
     this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);
   }
 

@@ -178,7 +178,7 @@ final class BlockFetcher {
       if (payload.corrupt) {
         reportCorruption(link, absentBlocks);
       }
-      Arrays.stream(absentBlocks).forEach(table::rejectLocation);
+      Arrays.stream(absentBlocks).forEach(block -> table.rejectLocation(block, payload.corrupt));
       locator.startPass();
     }
     onLoaded.run();

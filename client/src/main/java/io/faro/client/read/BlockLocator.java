@@ -9,7 +9,6 @@ import io.faro.client.session.ServerTable;
 import io.faro.core.Hashing;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.ClusterMap;
-import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.Methods;
@@ -19,35 +18,27 @@ import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.rpc.Reply;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Searches the servers until a {@link BlockTable} is complete. Confined to the client's loop.
  *
- * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it waits and adds a
- * candidate every few seconds. Once all have answered, it doubles the depth up to the whole
- * cluster. Loss takes two consecutive passes over an unchanged membership, because repair can move
- * a block to a server that has already answered.
+ * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it keeps asking the
+ * candidates to which repair copies, and adds another every ten seconds. Once all hinted ones have
+ * answered, it doubles the depth up to the whole cluster. Loss takes an answer from every member
+ * and a second pass over the available ones, because repair can copy a block to a server that has
+ * already answered. A change of membership starts over.
  */
-final class BlockLocator implements SearchRound.History {
+final class BlockLocator {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
-
-  /** After this time, a request no longer keeps the search from asking the next candidate. */
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
-
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final Duration WIDENING_INTERVAL = Duration.ofSeconds(10);
 
-  /** Repair copies to the next available candidates, so these are searched without delay. */
-  private static final int INITIAL_EXTRA_DEPTH = 2;
+  /** A waiting search repeats its questions after this time plus a quarter of its age. */
+  private static final Duration MIN_REPEAT_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration MAX_REPEAT_INTERVAL = Duration.ofSeconds(4);
   private static final int MAX_INLINE_BYTES = 1 << 20;
   private static final int PASSES_BEFORE_LOSS = 2;
 
@@ -72,19 +63,16 @@ final class BlockLocator implements SearchRound.History {
   private final BlockTable table;
   private final Listener listener;
   private final Runnable serverObserver = this::advance;
-  private final Map<GroupPlacement, IntSet> answeredServerIds = new HashMap<>();
-  private final Map<ServerLink, Long> requestStartNanos = new LinkedHashMap<>();
-  private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
+  private final SearchHistory history;
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
   private ClusterMap passClusterMap;
   private String lastProblem = "no server has answered";
   private int inlineBudgetBytes;
-  private int passId;
   private int failedPassCount;
   private int extraDepth;
   private long searchStartNanos;
-  private long lastFailureNanos;
+  private long lastRepeatNanos;
   private boolean searchesAllServers;
   private boolean endingPass;
   private boolean delayed;
@@ -105,6 +93,7 @@ final class BlockLocator implements SearchRound.History {
     this.table = table;
     this.inlineBudgetBytes = inlineBudgetBytes;
     this.listener = listener;
+    this.history = new SearchHistory(context);
     this.passClusterMap = servers.getClusterMap();
   }
 
@@ -113,11 +102,10 @@ final class BlockLocator implements SearchRound.History {
     if (closed) {
       return;
     }
-    passId++;
-    answeredServerIds.clear();
+    history.invalidateAnswers();
     targets = null;
     passClusterMap = servers.getClusterMap();
-    lastFailureNanos = context.getNanos();
+    lastRepeatNanos = context.getNanos();
     if (tickTimer == null) {
       searchStartNanos = context.getNanos();
       tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::advance);
@@ -135,8 +123,7 @@ final class BlockLocator implements SearchRound.History {
   /** Records that a request to {@code serverId} failed, so that other servers are asked first. */
   void recordFailure(int serverId, RpcException failure) {
     lastProblem = "server " + serverId + ": " + failure.getMessage();
-    lastFailureNanos = context.getNanos();
-    failureNanosByServerId.put(serverId, lastFailureNanos);
+    history.recordFailure(serverId);
     if (ServerLink.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));
     } else {
@@ -165,19 +152,6 @@ final class BlockLocator implements SearchRound.History {
     stopSearch();
   }
 
-  @Override
-  public boolean hasAnswered(SearchTarget target, ServerLink link) {
-    IntSet serverIds = answeredServerIds.get(target.placement);
-    return serverIds != null && serverIds.contains(link.getServerId());
-  }
-
-  @Override
-  public boolean isSuspended(ServerLink link) {
-    return requestStartNanos.containsKey(link)
-        || !context.hasElapsed(
-            failureNanosByServerId.getOrDefault(link.getServerId(), 0L), RETRY_DELAY);
-  }
-
   private void advance() {
     if (tickTimer == null || endingPass) {
       return;
@@ -186,19 +160,16 @@ final class BlockLocator implements SearchRound.History {
       stopSearch();
       return;
     }
-    for (long startNanos : requestStartNanos.values()) {
-      if (!context.hasElapsed(startNanos, HEDGE_DELAY)) {
-        return;
-      }
+    if (history.awaitsResponse()) {
+      return;
     }
-    requestStartNanos.keySet().forEach(ServerLink::recordSlowRead);
     boolean widened;
     do {
       widened = !runRound();
     } while (widened);
   }
 
-  /** Sends requests, waits or ends the pass. Returns false if it only raised the depth. */
+  /** Sends requests, waits or ends the pass. Returns false if it only extended the search. */
   private boolean runRound() {
     if (targets == null) {
       targets = SearchTarget.listTargets(handle, table);
@@ -206,7 +177,7 @@ final class BlockLocator implements SearchRound.History {
     ReadRequest request = table.getRequest();
     boolean swapFirstTwo =
         (Hashing.combine(request.getPartition(0), request.getAttemptId(0)) & 1) == 1;
-    SearchRound round = new SearchRound(servers, this, lastFailureNanos);
+    SearchRound round = new SearchRound(servers, history, handle);
     targets.forEach(target -> round.addTarget(target, extraDepth, swapFirstTwo));
     if (!round.requests.isEmpty()) {
       int inlineBytes =
@@ -219,21 +190,42 @@ final class BlockLocator implements SearchRound.History {
     }
     servers.refreshClusterMap();
     int depthLimit = servers.getClusterMap().getMembers().size();
-    if (round.holderUnavailable && !searchesAllServers) {
+    if ((round.holderUnavailable || table.hasCorruptLocations()) && !searchesAllServers) {
       long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
-      depthLimit = (int) Math.min(depthLimit, INITIAL_EXTRA_DEPTH + intervalCount);
+      depthLimit = (int) Math.min(depthLimit, SearchRound.REPAIR_DEPTH + intervalCount);
     }
     if (extraDepth < depthLimit) {
-      extraDepth = Math.min(depthLimit, Math.max(INITIAL_EXTRA_DEPTH, 2 * extraDepth));
+      extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));
       return false;
     }
-    if (round.unavailableServer == null) {
+    if (round.unavailableServer == null && !table.hasCorruptLocations()) {
       endPass();
+      return true;
+    }
+    if (round.unavailableServer == null) {
+      lastProblem = "every copy of a block arrives with an invalid checksum";
+    } else if (!round.unavailableServer.isReadable()) {
+      lastProblem = round.unavailableServer.describeProblem();
+    }
+    markDelayed();
+    return !repeatIfDue();
+  }
+
+  private boolean repeatIfDue() {
+    long nowNanos = context.getNanos();
+    long intervalNanos =
+        Math.min(
+            MAX_REPEAT_INTERVAL.toNanos(),
+            MIN_REPEAT_INTERVAL.toNanos() + (nowNanos - searchStartNanos) / 4);
+    if (nowNanos - lastRepeatNanos < intervalNanos) {
+      return false;
+    }
+    lastRepeatNanos = nowNanos;
+    if (table.hasCorruptLocations()) {
+      table.clearCorruptLocations();
+      history.invalidateAnswers();
     } else {
-      if (!round.unavailableServer.isReadable()) {
-        lastProblem = round.unavailableServer.describeProblem();
-      }
-      markDelayed();
+      history.expireNearAnswers();
     }
     return true;
   }
@@ -247,21 +239,21 @@ final class BlockLocator implements SearchRound.History {
         SearchTarget.newLocateRequest(handle.getKey(), table.getRequest(), linkTargets)
             .setMaxInlineBytes(partlyLocated ? 0 : inlineBytes)
             .build();
-    requestPage(link, linkTargets, request, passId);
+    requestPage(link, linkTargets, request, history.getEpoch());
   }
 
   private void requestPage(
-      ServerLink link, List<SearchTarget> linkTargets, LocateRequest request, int requestPassId) {
-    requestStartNanos.put(link, context.getNanos());
+      ServerLink link, List<SearchTarget> linkTargets, LocateRequest request, int requestEpoch) {
+    history.startRequest(link);
     inlineBudgetBytes -= request.getMaxInlineBytes();
     link.call(
         Methods.LOCATE,
         request,
         Unpooled.EMPTY_BUFFER,
         reply -> decodePage(request, reply),
-        page -> onPage(link, linkTargets, request, requestPassId, page),
+        page -> onPage(link, linkTargets, request, requestEpoch, page),
         failure -> {
-          requestStartNanos.remove(link);
+          history.finishRequest(link);
           if (tickTimer != null) {
             recordFailure(link.getServerId(), failure);
             advance();
@@ -288,9 +280,9 @@ final class BlockLocator implements SearchRound.History {
       ServerLink link,
       List<SearchTarget> linkTargets,
       LocateRequest request,
-      int requestPassId,
+      int requestEpoch,
       Page page) {
-    requestStartNanos.remove(link);
+    history.finishRequest(link);
     if (tickTimer == null) {
       page.inlineBlocks().buffer.release();
       return;
@@ -304,20 +296,16 @@ final class BlockLocator implements SearchRound.History {
     if (page.inlineBlocks().corrupt && request.getMaxInlineBytes() > 0) {
       // Only index entries tell which blocks are corrupt.
       requestPage(
-          link, linkTargets, request.toBuilder().setMaxInlineBytes(0).build(), requestPassId);
+          link, linkTargets, request.toBuilder().setMaxInlineBytes(0).build(), requestEpoch);
     } else if (page.nextCursor() != 0 && !table.isComplete()) {
       LocateRequest next =
           request.toBuilder()
               .setCursor(page.nextCursor())
               .setMaxInlineBytes(unusedInlineBytes)
               .build();
-      requestPage(link, linkTargets, next, requestPassId);
-    } else if (page.nextCursor() == 0 && requestPassId == passId) {
-      for (SearchTarget target : linkTargets) {
-        answeredServerIds
-            .computeIfAbsent(target.placement, key -> new IntOpenHashSet())
-            .add(link.getServerId());
-      }
+      requestPage(link, linkTargets, next, requestEpoch);
+    } else if (page.nextCursor() == 0) {
+      linkTargets.forEach(target -> history.recordAnswer(target, link, requestEpoch));
     }
     advance();
     listener.onLocated();
@@ -327,22 +315,23 @@ final class BlockLocator implements SearchRound.History {
   private void endPass() {
     endingPass = true;
     markDelayed();
-    int endedPassId = passId;
+    int endedEpoch = history.getEpoch();
     servers.refreshClusterMapFromAll(
         () -> {
           endingPass = false;
-          if (closed || endedPassId != passId || table.isComplete()) {
+          if (closed || endedEpoch != history.getEpoch() || table.isComplete()) {
             advance();
             return;
           }
-          boolean sameMembers =
-              listServerIds(passClusterMap).equals(listServerIds(servers.getClusterMap()));
-          failedPassCount = sameMembers ? failedPassCount + 1 : 0;
-          if (failedPassCount >= PASSES_BEFORE_LOSS) {
+          if (!listServerIds(passClusterMap).equals(listServerIds(servers.getClusterMap()))) {
+            failedPassCount = 0;
+            startPass();
+          } else if (++failedPassCount >= PASSES_BEFORE_LOSS) {
             listener.onLost();
           } else {
-            table.clearRejectedLocations();
-            startPass();
+            table.clearOmittedLocations();
+            history.expireAllAnswers();
+            advance();
           }
         });
   }

@@ -9,8 +9,11 @@ import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +55,13 @@ final class BlockTable {
   /** The blocks with a sequence above 0, by stream and sequence. */
   private final Long2IntOpenHashMap laterBlocks = new Long2IntOpenHashMap(0);
 
-  /** Hashes of the locations that did not return their block. */
-  private final LongOpenHashSet rejectedLocations = new LongOpenHashSet(0);
+  /** Hashes of the locations whose server did not return the block. */
+  private final LongOpenHashSet omittedLocations = new LongOpenHashSet(0);
+
+  /**
+   * By block, the hashes of the locations from which it arrived corrupt, perhaps only in transit.
+   */
+  private final Map<Integer, LongSet> corruptLocationsByBlock = new HashMap<>();
 
   private int blockCount;
   private int entryCount;
@@ -128,8 +136,7 @@ final class BlockTable {
       }
       if (states[block] != MISSING) {
         duplicateCount++;
-      } else if (rejectedLocations.isEmpty()
-          || !rejectedLocations.contains(hashLocation(block, serverId, runId))) {
+      } else if (!isRejected(block, serverId, runId)) {
         serverIds[block] = serverId;
         runIds[block] = runId;
         positions[block] = entryCount++;
@@ -228,14 +235,27 @@ final class BlockTable {
     return entries;
   }
 
-  /** Forgets the location of a block that its server did not return, and ignores it from now on. */
-  void rejectLocation(int block) {
-    rejectedLocations.add(hashLocation(block, serverIds[block], runIds[block]));
+  /** Forgets the location of a block that its fetch did not yield, and ignores it until cleared. */
+  void rejectLocation(int block, boolean corrupt) {
+    LongSet locations =
+        corrupt
+            ? corruptLocationsByBlock.computeIfAbsent(block, key -> new LongOpenHashSet(2))
+            : omittedLocations;
+    locations.add(hashLocation(block, serverIds[block], runIds[block]));
     setState(block, MISSING);
   }
 
-  void clearRejectedLocations() {
-    rejectedLocations.clear();
+  /** Returns whether a missing block may be intact on a server from which it arrived corrupt. */
+  boolean hasCorruptLocations() {
+    return corruptLocationsByBlock.keySet().stream().anyMatch(block -> states[block] == MISSING);
+  }
+
+  void clearCorruptLocations() {
+    corruptLocationsByBlock.clear();
+  }
+
+  void clearOmittedLocations() {
+    omittedLocations.clear();
   }
 
   /** Forgets the locations of the blocks of a failed fetch, and all others on its server. */
@@ -334,6 +354,15 @@ final class BlockTable {
     states = Arrays.copyOf(states, capacity);
     payloads = Arrays.copyOf(payloads, capacity);
     positions = Arrays.copyOf(positions, capacity);
+  }
+
+  private boolean isRejected(int block, int serverId, long runId) {
+    if (omittedLocations.isEmpty() && corruptLocationsByBlock.isEmpty()) {
+      return false;
+    }
+    long location = hashLocation(block, serverId, runId);
+    return omittedLocations.contains(location)
+        || corruptLocationsByBlock.getOrDefault(block, LongSet.of()).contains(location);
   }
 
   private static long hashLocation(int block, int serverId, long runId) {

@@ -1,5 +1,6 @@
 package io.faro.client.read;
 
+import io.faro.client.ShuffleHandle;
 import io.faro.client.session.CandidateList;
 import io.faro.client.session.ServerLink;
 import io.faro.client.session.ServerTable;
@@ -13,19 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which servers a search asks next, and starts the probes that it needs. */
 final class SearchRound {
+  /** Repair and decommission copy a block to one of this many live candidates past the hint. */
+  static final int REPAIR_DEPTH = 7;
+
   /** How long an opening connection keeps its turn while another candidate may be ready. */
   private static final Duration CONNECT_WAIT = Duration.ofMillis(50);
 
-  /** The lists of split levels are searched this far past their hint; level 0 covers the rest. */
-  private static final int MAX_SPLIT_EXTRA_DEPTH = 4;
-
-  /** What the search has learned of the servers so far. */
-  interface History {
-    boolean hasAnswered(SearchTarget target, ServerLink link);
-
-    /** Returns whether a request to the server is overdue or has just failed. */
-    boolean isSuspended(ServerLink link);
-  }
+  /** How long a hinted candidate's opening connection delays the search past the hint. */
+  private static final Duration HOLDER_CONNECT_WAIT = Duration.ofMillis(500);
 
   /** The targets to send to each server. */
   final Map<ServerLink, List<SearchTarget>> requests = new LinkedHashMap<>();
@@ -33,26 +29,25 @@ final class SearchRound {
   /** Whether a connection is opening that is worth a short wait. */
   boolean connecting;
 
-  /** A server within the searched depth that cannot be asked now. */
+  /** A server within the searched depth that has not answered and cannot be asked now. */
   @Nullable ServerLink unavailableServer;
 
   /** Whether such a server is one that a writer may have used. */
   boolean holderUnavailable;
 
   private final ServerTable servers;
-  private final History history;
-  private final long evidenceSinceNanos;
+  private final SearchHistory history;
+  private final long shuffleMapVersion;
 
-  /** Creates a round that probes the servers whose failure was last seen before the given time. */
-  SearchRound(ServerTable servers, History history, long evidenceSinceNanos) {
+  SearchRound(ServerTable servers, SearchHistory history, ShuffleHandle handle) {
     this.servers = servers;
     this.history = history;
-    this.evidenceSinceNanos = evidenceSinceNanos;
+    this.shuffleMapVersion = handle.getClusterMapVersion();
   }
 
   /**
-   * Selects one of the target's hinted candidates or, if none is left, all available ones among the
-   * next {@code extraDepth}.
+   * Selects the best of the target's hinted candidates or, if none is left, all available ones
+   * among the next {@code extraDepth} live candidates.
    *
    * @param swapFirstTwo spreads the reads of a group over both replicas
    */
@@ -61,54 +56,78 @@ final class SearchRound {
     int hintedDepth = Math.min(target.hintedDepth, candidates.size());
     boolean swap =
         swapFirstTwo && hintedDepth > 1 && target.placement.durability() == Durability.REPLICATED;
-    ServerLink reserve = null;
-    for (int rank = 0; rank < hintedDepth; rank++) {
+    ServerLink best = null;
+    boolean holderConnecting = false;
+    for (int rank = 0; rank < hintedDepth && (best == null || computePenalty(best) > 0); rank++) {
       ServerLink link = candidates.getLink(swap && rank < 2 ? 1 - rank : rank);
-      if (history.hasAnswered(target, link)) {
+      if (!history.shouldAsk(target, link, true)) {
         continue;
       }
       if (isAvailable(link)) {
-        if (link.isPreferredForReads()) {
-          addRequest(link, target);
-          return;
-        }
-        reserve = reserve == null ? link : reserve;
+        best = best == null || computePenalty(link) < computePenalty(best) ? link : best;
       } else if (link.isConnecting(CONNECT_WAIT)) {
         connecting = true;
         return;
       } else {
-        holderUnavailable = true;
-        unavailableServer = unavailableServer == null ? link : unavailableServer;
+        holderConnecting |= link.isConnecting(HOLDER_CONNECT_WAIT);
+        holderUnavailable |= recordUnavailable(target, link);
       }
     }
-    if (reserve != null) {
-      addRequest(reserve, target);
-      return;
+    if (best != null) {
+      addRequest(best, target);
+    } else if (holderConnecting) {
+      connecting = true;
+    } else {
+      // The level 0 list of the same streams covers the rest of the cluster.
+      int depth =
+          target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, REPAIR_DEPTH);
+      addUnhintedCandidates(target, candidates, hintedDepth, depth);
     }
-    int limit =
-        target.placement.splitLevel() == 0
-            ? extraDepth
-            : Math.min(extraDepth, MAX_SPLIT_EXTRA_DEPTH);
-    for (int index = hintedDepth;
-        index < Math.min(candidates.size(), hintedDepth + limit);
-        index++) {
+  }
+
+  private void addUnhintedCandidates(
+      SearchTarget target, CandidateList candidates, int startIndex, int depth) {
+    int liveCount = 0;
+    for (int index = startIndex; index < candidates.size() && liveCount < depth; index++) {
       ServerLink link = candidates.getLink(index);
-      if (history.hasAnswered(target, link)) {
-        continue;
+      if (history.shouldAsk(target, link, liveCount < REPAIR_DEPTH)) {
+        if (isAvailable(link)) {
+          addRequest(link, target);
+        } else if (link.isConnecting(CONNECT_WAIT)) {
+          connecting = true;
+        } else {
+          recordUnavailable(target, link);
+        }
       }
-      if (isAvailable(link)) {
-        addRequest(link, target);
-      } else if (link.isConnecting(CONNECT_WAIT)) {
-        connecting = true;
-      } else if (unavailableServer == null) {
-        unavailableServer = link;
-      }
+      liveCount += link.isReportedDead() ? 0 : 1;
     }
+  }
+
+  /**
+   * Ranks an available server; 0 is best. One that has restarted since the shuffle was registered
+   * must read it from disk, and lacks what was written meanwhile, whereas a draining one still has
+   * it in memory.
+   */
+  private long computePenalty(ServerLink link) {
+    if (link.isSlowForReads()) {
+      return Long.MAX_VALUE;
+    }
+    return 2 * Math.max(0, link.getStartMapVersion() - shuffleMapVersion)
+        + (link.isWritable() ? 0 : 1);
+  }
+
+  /** Returns whether the search depends on {@code link}: an older answer of it still counts. */
+  private boolean recordUnavailable(SearchTarget target, ServerLink link) {
+    if (history.hasAnswered(target, link)) {
+      return false;
+    }
+    unavailableServer = unavailableServer == null ? link : unavailableServer;
+    return true;
   }
 
   private boolean isAvailable(ServerLink link) {
     if (!link.isReadable()) {
-      link.requireEvidenceSince(evidenceSinceNanos, Duration.ZERO);
+      link.requireEvidenceSince(history.getLastFailureNanos(), Duration.ZERO);
       link.probeIfDue();
     }
     return link.isReadable() && !history.isSuspended(link);

@@ -5,6 +5,7 @@ import io.faro.core.placement.Member;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
@@ -59,6 +60,7 @@ public final class ServerLink {
   private long failureNanos;
   private long lastResponseNanos;
   private long slowReadNanos;
+  private long startMapVersion;
 
   ServerLink(ClientContext context, ServerTable table, RpcClient rpcClient, Member member) {
     this.context = context;
@@ -88,9 +90,17 @@ public final class ServerLink {
     return isWritable() || (getConnection() != null && phase == ServerPhase.SERVER_PHASE_DRAINING);
   }
 
-  /** Returns whether the server is neither draining nor recently slow to answer a read. */
-  public boolean isPreferredForReads() {
-    return isWritable() && context.hasElapsed(slowReadNanos, SLOW_READ_PENALTY);
+  public boolean isSlowForReads() {
+    return !context.hasElapsed(slowReadNanos, SLOW_READ_PENALTY);
+  }
+
+  public boolean isReportedDead() {
+    return member.status() == Member.Status.DEAD;
+  }
+
+  /** Returns the cluster map version at the last planned restart of the server; 0 if unknown. */
+  public long getStartMapVersion() {
+    return startMapVersion;
   }
 
   public boolean hasFailed() {
@@ -149,8 +159,7 @@ public final class ServerLink {
     int probeGeneration = generation;
     Notification.Listener listener =
         Methods.PHASE_CHANGED.newListener(
-            notice ->
-                context.loop().execute(() -> onPhaseNotice(probeGeneration, notice.getPhase())));
+            notice -> context.loop().execute(() -> onPhaseNotice(probeGeneration, notice)));
     rpcClient
         .connect(member.address(), listener)
         .whenComplete(
@@ -316,7 +325,7 @@ public final class ServerLink {
         notice -> {
           if (probeGeneration == generation) {
             probing = false;
-            setPhase(notice.getPhase(), probeStartNanos);
+            setPhase(notice, probeStartNanos);
           }
         },
         failure -> {
@@ -333,14 +342,15 @@ public final class ServerLink {
     table.refreshClusterMap();
   }
 
-  private void onPhaseNotice(int noticeGeneration, ServerPhase newPhase) {
+  private void onPhaseNotice(int noticeGeneration, PhaseNotice notice) {
     if (noticeGeneration == generation && connection != null) {
-      setPhase(newPhase, context.getNanos());
+      setPhase(notice, context.getNanos());
     }
   }
 
-  private void setPhase(ServerPhase newPhase, long observationNanos) {
-    phase = newPhase;
+  private void setPhase(PhaseNotice notice, long observationNanos) {
+    phase = notice.getPhase();
+    startMapVersion = notice.getStartMapVersion();
     if (phase == ServerPhase.SERVER_PHASE_SERVING) {
       failed = false;
       table.notifyObservers();

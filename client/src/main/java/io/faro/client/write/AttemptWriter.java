@@ -182,6 +182,8 @@ public final class AttemptWriter implements MapWriter {
             (int) Math.min(maxBufferBytes, GROWTH_FACTOR * (buffer.getSize() + blockBytes));
         bufferCapacityBytes += Math.max(0, capacity - buffer.getCapacity());
         buffer.grow(Math.max(capacity, buffer.getCapacity()));
+        // The other groups are probably as large, so their buffers can skip this copy.
+        initialBufferBytes = Math.max(initialBufferBytes, capacity);
       }
       if (buffer.getFreeBytes(partition) <= 0) {
         sealBuffer(groupIndex);

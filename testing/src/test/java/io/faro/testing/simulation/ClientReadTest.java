@@ -165,7 +165,7 @@ class ClientReadTest extends ClientTestBase {
     for (int index = 0; index < getServer(1).blocks.size(); index++) {
       ByteBuffer block = getServer(1).blocks.get(index);
       List<ByteBuffer> replica = getServer(1 + index % 2).blocks;
-      replica.get(replica.indexOf(block)).array()[corruptOffset] ^= 1;
+      flipBit(replica.get(replica.indexOf(block)), corruptOffset);
     }
     assertComplete(startRead(client), Duration.ofSeconds(5));
 
@@ -175,20 +175,74 @@ class ClientReadTest extends ClientTestBase {
   }
 
   @Test
-  void reportsLossWhenBothCopiesAreCorruptOrUnreadable() {
+  void reportsLossOnlyOnceTheServerConfirmsTheCorruption() {
     startCluster(3);
     commitAttempt(0, 500);
     commitAttempt(1, 500);
     Predicate<ByteBuffer> isOfAttemptOne = block -> BlockFormat.getAttemptId(block, 0) == 1;
     getServer(1).isOmittedFromFetch = isOfAttemptOne;
-    getServer(2).blocks.stream()
-        .filter(isOfAttemptOne)
-        .forEach(block -> block.put(0, (byte) (block.get(0) ^ 1)));
+    getServer(2).blocks.stream().filter(isOfAttemptOne).forEach(block -> flipBit(block, 0));
+
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(read.result).isNotDone();
+    getServer(2).isOmittedFromFetch = isOfAttemptOne;
 
     assertThat(
-            awaitFailure(startRead(client).result, Duration.ofSeconds(5), DataLossException.class)
+            awaitFailure(read.result, Duration.ofSeconds(5), DataLossException.class)
                 .getAttemptIds())
         .containsExactly(1);
+  }
+
+  @Test
+  void retriesTheOnlyCopyWhileItArrivesCorrupt() {
+    startCluster(3, Durability.DISK);
+    commitAttempt(0, 500);
+    flipBit(getServer(1).blocks.get(0), 30);
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(10));
+    flipBit(getServer(1).blocks.get(0), 30);
+
+    assertComplete(read, SECOND);
+  }
+
+  @Test
+  void findsACopyThatRepairMakesDuringTheWait() {
+    startCluster(10, Durability.DISK);
+    commitAttempt(0, 500);
+    getServer(1).stop();
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(3));
+    getServer(9).blocks.addAll(getServer(1).blocks);
+
+    assertComplete(read, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void reportsLossWhileWavesKeepOneServerDown() {
+    startCluster(5);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.blocks.clear());
+    getServer(4).stop();
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(90));
+    getServer(5).stop();
+    getServer(4).start();
+
+    awaitFailure(read.result, Duration.ofSeconds(2), DataLossException.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void prefersTheReplicaThatHasNotRestarted(int serverId) {
+    startCluster(3);
+    commitAttempt(0, 500);
+    getServer(serverId).stop();
+    publishClusterMap();
+    getServer(serverId).start();
+    assertComplete(startRead(newOtherClient()), SECOND);
+
+    assertThat(getServer(serverId).locateCount).isZero();
   }
 
   @Test
@@ -238,7 +292,7 @@ class ClientReadTest extends ClientTestBase {
     assertComplete(read, SECOND);
 
     assertThat(servers.stream().filter(server -> server.locateCount > 0).count())
-        .isLessThanOrEqualTo(15);
+        .isLessThanOrEqualTo(19);
     assertThat(client.getStatistics().maxReadWait())
         .isBetween(Duration.ofSeconds(89), Duration.ofSeconds(91));
   }
@@ -326,5 +380,9 @@ class ClientReadTest extends ClientTestBase {
 
     assertThat(awaitFailure(read.result, SECOND, FaroException.class))
         .hasMessageContaining("closed");
+  }
+
+  private static void flipBit(ByteBuffer block, int offset) {
+    block.put(offset, (byte) (block.get(offset) ^ 1));
   }
 }

@@ -59,6 +59,7 @@ final class ScriptedServer {
   private SimulatedProcess process;
   private RpcServer rpcServer;
   private ServerPhase phase;
+  private long startMapVersion;
 
   ScriptedServer(ClientTestBase cluster, int serverId) {
     this.cluster = cluster;
@@ -75,6 +76,7 @@ final class ScriptedServer {
   void start() {
     process = new SimulatedProcess(cluster.scheduler, host);
     phase = ServerPhase.SERVER_PHASE_SERVING;
+    startMapVersion = cluster.clusterMap.getVersion();
     RpcService service =
         new RpcService()
             .handleWithPayload(Methods.PUSH, (call, length) -> admitPush(call))
@@ -86,9 +88,7 @@ final class ScriptedServer {
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
             .handle(Methods.LOCATE, call -> answer(holdsReads, () -> locate(call)))
             .handle(Methods.FETCH, call -> answer(holdsReads, () -> fetch(call)))
-            .handle(
-                Methods.GET_PHASE,
-                call -> call.respond(PhaseNotice.newBuilder().setPhase(phase).build()))
+            .handle(Methods.GET_PHASE, call -> call.respond(newPhaseNotice()))
             .handle(
                 Methods.GET_CLUSTER_MAP,
                 call ->
@@ -114,7 +114,7 @@ final class ScriptedServer {
 
   void drain() {
     phase = ServerPhase.SERVER_PHASE_DRAINING;
-    rpcServer.broadcast(Methods.PHASE_CHANGED, PhaseNotice.newBuilder().setPhase(phase).build());
+    rpcServer.broadcast(Methods.PHASE_CHANGED, newPhaseNotice());
   }
 
   /** Exits and keeps the blocks. */
@@ -139,6 +139,10 @@ final class ScriptedServer {
     holdsReads = false;
     heldAnswers.forEach(Runnable::run);
     heldAnswers.clear();
+  }
+
+  private PhaseNotice newPhaseNotice() {
+    return PhaseNotice.newBuilder().setPhase(phase).setStartMapVersion(startMapVersion).build();
   }
 
   private void answer(boolean isHeld, Runnable answer) {

@@ -1,0 +1,108 @@
+package io.faro.client.read;
+
+import io.faro.client.session.ClientContext;
+import io.faro.client.session.ServerLink;
+import io.faro.core.placement.GroupPlacement;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * What one read has asked of each server. Answers are dated by the epoch of their request. An
+ * invalid answer does not count. A stale one counts, but its server is asked again if it is
+ * available.
+ */
+final class SearchHistory {
+  /** After this time, a request no longer keeps the search from asking the next candidate. */
+  private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+
+  private final ClientContext context;
+  private final Map<GroupPlacement, Map<Integer, Integer>> answerEpochs = new HashMap<>();
+  private final Map<ServerLink, Long> requestStartNanos = new LinkedHashMap<>();
+  private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
+  private int epoch;
+  private int minValidEpoch;
+  private int minFreshDistantEpoch;
+  private long lastFailureNanos;
+
+  SearchHistory(ClientContext context) {
+    this.context = context;
+  }
+
+  int getEpoch() {
+    return epoch;
+  }
+
+  /** Returns the time before which the knowledge that a server is down may be outdated. */
+  long getLastFailureNanos() {
+    return lastFailureNanos;
+  }
+
+  void invalidateAnswers() {
+    expireAllAnswers();
+    minValidEpoch = epoch;
+    lastFailureNanos = context.getNanos();
+  }
+
+  void expireAllAnswers() {
+    minFreshDistantEpoch = ++epoch;
+  }
+
+  /** Makes the answers of the servers to which repair copies stale. */
+  void expireNearAnswers() {
+    epoch++;
+  }
+
+  boolean hasAnswered(SearchTarget target, ServerLink link) {
+    return getAnswerEpoch(target, link) >= minValidEpoch;
+  }
+
+  boolean shouldAsk(SearchTarget target, ServerLink link, boolean isNear) {
+    return getAnswerEpoch(target, link) < (isNear ? epoch : minFreshDistantEpoch);
+  }
+
+  /** Returns whether a request to the server is pending or has just failed. */
+  boolean isSuspended(ServerLink link) {
+    return requestStartNanos.containsKey(link)
+        || !context.hasElapsed(
+            failureNanosByServerId.getOrDefault(link.getServerId(), 0L), RETRY_DELAY);
+  }
+
+  /** Returns whether a request is pending and not overdue. Overdue servers are marked as slow. */
+  boolean awaitsResponse() {
+    if (requestStartNanos.values().stream()
+        .anyMatch(nanos -> !context.hasElapsed(nanos, HEDGE_DELAY))) {
+      return true;
+    }
+    requestStartNanos.keySet().forEach(ServerLink::recordSlowRead);
+    return false;
+  }
+
+  void startRequest(ServerLink link) {
+    requestStartNanos.put(link, context.getNanos());
+  }
+
+  void finishRequest(ServerLink link) {
+    requestStartNanos.remove(link);
+  }
+
+  void recordAnswer(SearchTarget target, ServerLink link, int requestEpoch) {
+    answerEpochs
+        .computeIfAbsent(target.placement, key -> new HashMap<>())
+        .put(link.getServerId(), requestEpoch);
+  }
+
+  void recordFailure(int serverId) {
+    lastFailureNanos = context.getNanos();
+    failureNanosByServerId.put(serverId, lastFailureNanos);
+  }
+
+  private int getAnswerEpoch(SearchTarget target, ServerLink link) {
+    return answerEpochs
+        .getOrDefault(target.placement, Map.of())
+        .getOrDefault(link.getServerId(), -1);
+  }
+}
