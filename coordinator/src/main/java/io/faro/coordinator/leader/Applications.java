@@ -195,7 +195,7 @@ final class Applications {
         .build();
   }
 
-  /** Returns the quota, or 0 until a server has reported its disks. */
+  /** Returns the quota, or 0 until the servers have reported their disks. */
   long getQuotaBytes() {
     return quotaBytes == Long.MAX_VALUE ? 0 : quotaBytes;
   }

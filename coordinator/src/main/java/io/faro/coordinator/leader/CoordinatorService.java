@@ -29,6 +29,7 @@ import io.faro.transport.rpc.Session;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -44,9 +45,14 @@ import org.slf4j.LoggerFactory;
 public final class CoordinatorService {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorService.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration BATCH_INTERVAL = Duration.ofMillis(100);
 
   private final CoordinatorSettings settings;
   private final EventLoop loop;
+
+  /** For writes that no job waits for. See journal/coordinator-state.md. */
+  private final Executor batchingExecutor;
+
   private final Platform platform;
   private final Network network;
   private final Supplier<KeyRing> keyRing;
@@ -65,6 +71,7 @@ public final class CoordinatorService {
       CoordinatorGroup group) {
     this.settings = settings;
     this.loop = platform.newEventLoop("coordinator");
+    this.batchingExecutor = new BatchingExecutor(loop, BATCH_INTERVAL);
     this.platform = platform;
     this.network = network;
     this.keyRing = keyRing;
@@ -125,14 +132,17 @@ public final class CoordinatorService {
         Methods.RENEW_LEASE,
         call -> {
           call.checkAccess(call.getRequest().getApplicationId());
-          call.completeWith(submit(current -> current.renewLease(call.getRequest())));
+          Executor executor = call.getRequest().getDeletionsCount() > 0 ? batchingExecutor : loop;
+          call.completeWith(submit(executor, current -> current.renewLease(call.getRequest())));
         });
     service.handle(
         Methods.END_APPLICATION,
         call -> {
           call.checkAccess(call.getRequest().getApplicationId());
           call.completeWith(
-              submit(current -> current.applications.endApplication(call.getRequest())));
+              submit(
+                  batchingExecutor,
+                  current -> current.applications.endApplication(call.getRequest())));
         });
   }
 
@@ -216,8 +226,13 @@ public final class CoordinatorService {
   }
 
   private <R> CompletableFuture<R> submit(Function<Leader, R> operation) {
+    return submit(loop, operation);
+  }
+
+  private <R> CompletableFuture<R> submit(Executor executor, Function<Leader, R> operation) {
     return CompletableFuture.supplyAsync(
-            () -> findLeader().orElseThrow(this::newNotLeaderException).execute(operation), loop)
+            () -> findLeader().orElseThrow(this::newNotLeaderException).execute(operation),
+            executor)
         .thenCompose(result -> result);
   }
 

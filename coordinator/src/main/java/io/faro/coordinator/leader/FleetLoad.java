@@ -16,7 +16,7 @@ import java.util.List;
  *
  * @param serverLoads the value of {@code RenewLeaseResponse.server_loads}
  * @param dirtyFraction the mean over the serving servers
- * @param usableDiskBytes stored plus free bytes
+ * @param usableDiskBytes stored plus free bytes; 0 while a server has yet to report its disks
  */
 record FleetLoad(
     long mapVersion, ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
@@ -35,10 +35,12 @@ record FleetLoad(
     double dirtyFractionSum = 0;
     double maxPushRate = 1;
     long usableDiskBytes = 0;
+    boolean allReported = true;
     for (ServerRecord server : state.getServers()) {
       ServerActivity activity = membership.getActivity(server);
       ServerLoad load = activity.getHeartbeat().getLoad();
       usableDiskBytes += server.getDead() ? 0 : getStoredBytes(load) + getFreeBytes(load);
+      allReported &= server.getDead() || activity.hasHeartbeat();
       if (isServing(server, membership)) {
         servingServers.add(server);
         dirtyFractionSum += getDirtyFraction(load);
@@ -56,7 +58,7 @@ record FleetLoad(
         state.getCluster().getMapVersion(),
         ByteString.copyFrom(loads),
         dirtyFractionSum / Math.max(1, servingServers.size()),
-        usableDiskBytes);
+        allReported ? usableDiskBytes : 0);
   }
 
   static boolean isServing(ServerRecord server, Membership membership) {

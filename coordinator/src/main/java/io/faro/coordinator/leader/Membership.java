@@ -18,7 +18,6 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.ServerPhase;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final int MAX_SERVERS = 10_000;
+  private static final int MAX_SERVER_ID = 1_000_000;
 
   /** Paces the inventories of a large fleet at about 65 a second. */
   private static final long INVENTORY_MILLIS_PER_SERVER = 15;
@@ -66,7 +66,7 @@ final class Membership {
 
   RegisterServerResponse registerServer(RegisterServerRequest request) {
     Checks.checkIdentifier("the server name", request.getName());
-    Checks.checkRange("server_id", request.getServerId(), Integer.MAX_VALUE - 1);
+    Checks.checkRange("server_id", request.getServerId(), MAX_SERVER_ID);
     String address = Address.parse(request.getAddress()).toString();
     ServerRecord server = findServerByName(request.getName());
     checkIdentity(request, server);
@@ -127,10 +127,7 @@ final class Membership {
       lastIsolatedMillis = nowMillis;
     } else if (nowMillis - lastIsolatedMillis > settings.deadTimeout().toMillis()) {
       for (ServerRecord server : List.copyOf(state.getServers())) {
-        Duration timeout = server.getDrained() ? settings.restartTimeout() : settings.deadTimeout();
-        if (!server.getDead()
-            && getSilenceMillis(server) > timeout.toMillis()
-            && findDrainTarget(server) == null) {
+        if (!server.getDead() && isOverdue(server)) {
           putServer(server.toBuilder().setDead(true));
         }
       }
@@ -249,6 +246,18 @@ final class Membership {
 
   long getInventoryIntervalMillis() {
     return INVENTORY_MILLIS_PER_SERVER * state.getServers().size();
+  }
+
+  private boolean isOverdue(ServerRecord server) {
+    long silenceMillis = getSilenceMillis(server);
+
+    boolean locked = findDrainTarget(server) != null;
+    if (server.getDrained()) {
+      return !locked && silenceMillis > settings.restartTimeout().toMillis();
+    }
+    // A locked server that this leader never heard may have drained during the failover.
+    return silenceMillis > settings.deadTimeout().toMillis()
+        && (!locked || getActivity(server).hasHeartbeat());
   }
 
   private @Nullable ServerRecord findServerByName(String name) {

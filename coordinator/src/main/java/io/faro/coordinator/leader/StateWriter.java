@@ -27,7 +27,7 @@ final class StateWriter {
   private final EventLoop loop;
   private final ClusterState state;
 
-  /** The first batch is in flight if {@code appending}. */
+  /** If {@code appending}, the first batch is in flight or about to be. */
   private final Deque<PendingBatch> batches = new ArrayDeque<>();
 
   private long sequence;
@@ -79,7 +79,11 @@ final class StateWriter {
     }
     PendingBatch lastBatch = batches.getLast();
     lastBatch.sealed |= lastBatch.byteCount >= TARGET_BATCH_BYTES;
-    appendNextBatch();
+    if (!appending) {
+      // The tasks that are already queued on the loop join this batch.
+      appending = true;
+      loop.execute(this::appendNextBatch);
+    }
     return lastBatch.committed;
   }
 
@@ -104,10 +108,10 @@ final class StateWriter {
   }
 
   private void appendNextBatch() {
-    if (appending || batches.isEmpty()) {
+    appending = !closed && !batches.isEmpty();
+    if (!appending) {
       return;
     }
-    appending = true;
     PendingBatch batch = batches.getFirst();
     batch.sealed = true;
     log.append(batch.changes.setBaseSequence(sequence++).build())
@@ -117,7 +121,6 @@ final class StateWriter {
                 close();
                 return;
               }
-              appending = false;
               batches.removeFirst();
               appendNextBatch();
               batch.committed.complete(null);

@@ -126,6 +126,14 @@ class ApplicationsTest {
   }
 
   @Test
+  void quotaDoesNotShrinkWhileANewLeaderHasHeardOnlySomeServers() {
+    cluster.servers.get(1).silent = true;
+    cluster.failOver();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(600));
+    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+  }
+
+  @Test
   void recoveryFromAnOldLogRepeatsNoIdAndDeletesNothing() {
     StateSnapshot survivor = cluster.log.getCommittedState();
     FakeServer lostServer = cluster.addServer();

@@ -79,6 +79,17 @@ class MaintenanceLocksTest {
   }
 
   @Test
+  void crashBeforeTheFlushStartsRepairDespiteTheLock() {
+    server.drainFailure = "disk hangs";
+    acquire("s1");
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getWaitingReason()).contains("disk hangs");
+    server.crash();
+    cluster.runSeconds(11);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_DEAD);
+  }
+
+  @Test
   void expiredLockStartsRepair() {
     acquire("s1");
     cluster.runSeconds(2);

@@ -64,6 +64,7 @@ class CoordinatorGroupIT {
             LocalClusterSpec.builder(directory.resolve("cluster"))
                 .serverCount(0)
                 .coordinatorCount(3)
+                .coordinatorJvmOptions("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC")
                 .build());
     admin = cluster.getAdminClient();
     driver = AdminOptions.createClient(cluster.getClientProperties(), TIMEOUT);
