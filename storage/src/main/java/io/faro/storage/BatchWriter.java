@@ -175,7 +175,7 @@ final class BatchWriter {
     Segment segment = batch.segment;
     ByteBuf staging = context.allocator.directBuffer(batch.writeBytes + ALIGNMENT);
     try (OpenFile file = segment.disk.io.open(segment.file, Mode.BULK_WRITE);
-        SegmentFiles sources = new SegmentFiles()) {
+        SegmentFiles sources = new SegmentFiles(true)) {
       ByteBuffer aligned = staging.nioBuffer(0, staging.capacity()).alignedSlice(ALIGNMENT);
       SegmentWriter writer =
           new SegmentWriter(

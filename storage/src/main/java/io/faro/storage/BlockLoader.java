@@ -1,12 +1,15 @@
 package io.faro.storage;
 
+import static io.faro.storage.file.FileAccess.ALIGNMENT;
 import static java.util.Objects.requireNonNull;
 
 import io.faro.core.block.BlockFormat;
 import io.faro.storage.format.RecordHeader;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -16,6 +19,7 @@ final class BlockLoader {
   private static final int MAX_GAP_BYTES = 16 << 10;
 
   private static final int MAX_SPAN_BYTES = 1 << 20;
+  private static final int MIN_EXTENT_BYTES = 64 << 10;
 
   private final StoreContext context;
 
@@ -29,6 +33,77 @@ final class BlockLoader {
    * @param verifyMemory verify blocks from the buffer too, although their push verified them
    */
   ByteBuf load(List<Selection> selections, SegmentFiles files, boolean verifyMemory) {
+    List<ByteBuf> parts = new ArrayList<>();
+    try {
+      List<Selection> scattered = new ArrayList<>();
+      for (Selection selection : selections) {
+        if (isLargeExtent(selection)) {
+          parts.add(loadExtent(selection, files));
+        } else {
+          scattered.add(selection);
+        }
+      }
+      if (!scattered.isEmpty()) {
+        parts.add(loadScattered(scattered, files, verifyMemory));
+      }
+      return concatenate(parts);
+    } catch (RuntimeException | Error e) {
+      parts.forEach(ByteBuf::release);
+      throw e;
+    }
+  }
+
+  /** Takes ownership of {@code parts}, and copies nothing. */
+  static ByteBuf concatenate(List<ByteBuf> parts) {
+    return parts.size() == 1
+        ? parts.get(0)
+        : Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new));
+  }
+
+  /** Returns whether the blocks are adjacent in a segment, and worth a buffer of their own. */
+  private static boolean isLargeExtent(Selection selection) {
+    Segment segment = selection.source.segment();
+    if (segment == null) {
+      return false;
+    }
+    int end = selection.getDataOffset(0);
+    for (int index = 0; index < selection.size(); index++) {
+      if (selection.getDataOffset(index) != end) {
+        return false;
+      }
+      end += selection.getBlockLength(index);
+    }
+    return end - selection.getDataOffset(0) >= MIN_EXTENT_BYTES
+        && alignUp(getDataPosition(selection.source) + end) <= segment.length;
+  }
+
+  /** Reads the enclosing aligned range to an aligned address, which direct I/O need not copy. */
+  private ByteBuf loadExtent(Selection selection, SegmentFiles files) {
+    long position = getDataPosition(selection.source) + selection.getDataOffset(0);
+    int skippedBytes = (int) (position % ALIGNMENT);
+    int byteCount = selection.getByteCount();
+    int readBytes = (int) alignUp(skippedBytes + (long) byteCount);
+    ByteBuf blocks = context.allocator.directBuffer(readBytes + ALIGNMENT, readBytes + ALIGNMENT);
+    try {
+      ByteBuffer output = blocks.nioBuffer(0, blocks.capacity()).slice();
+      int readOffset = -output.alignmentOffset(0, ALIGNMENT) & (ALIGNMENT - 1);
+      files.read(
+          requireNonNull(selection.source.segment()),
+          position - skippedBytes,
+          output.slice(readOffset, readBytes));
+      context.diskReadBytes.add(byteCount);
+      int start = readOffset + skippedBytes;
+      return blocks.retainedSlice(start, removeCorrupt(selection, output, start) - start);
+    } catch (IOException e) {
+      Damage.markUnreadable(context, selection.source, e.toString());
+      return Unpooled.EMPTY_BUFFER;
+    } finally {
+      blocks.release();
+    }
+  }
+
+  private ByteBuf loadScattered(
+      List<Selection> selections, SegmentFiles files, boolean verifyMemory) {
     int byteCount = selections.stream().mapToInt(Selection::getByteCount).sum();
     ByteBuf blocks = context.allocator.directBuffer(byteCount, byteCount);
     try {
@@ -72,7 +147,7 @@ final class BlockLoader {
       throws IOException {
     PinnedRun pin = selection.source;
     Segment segment = requireNonNull(pin.segment());
-    long dataPosition = pin.segmentOffset() + RecordHeader.BYTES + pin.run().indexBytes;
+    long dataPosition = getDataPosition(pin);
     int position = start;
     for (int first = 0; first < selection.size(); ) {
       int spanStart = selection.getDataOffset(first);
@@ -137,5 +212,13 @@ final class BlockLoader {
       Damage.markCorrupt(context, run, corruptEntries);
     }
     return writeOffset;
+  }
+
+  private static long getDataPosition(PinnedRun pin) {
+    return pin.segmentOffset() + RecordHeader.BYTES + pin.run().indexBytes;
+  }
+
+  private static long alignUp(long position) {
+    return (position + ALIGNMENT - 1) & -ALIGNMENT;
   }
 }

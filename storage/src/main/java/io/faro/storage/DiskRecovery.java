@@ -149,7 +149,7 @@ final class DiskRecovery {
             Math.min(
                 descriptor.summary().dataBytes(),
                 BlockFormat.HEADER_BYTES + Limits.MAX_BLOCK_PAYLOAD_BYTES));
-    try (SegmentFiles files = new SegmentFiles()) {
+    try (SegmentFiles files = new SegmentFiles(true)) {
       PinnedRun pin = PinnedRun.ofSegment(run, segment, stored.offset());
       IndexSearch index = new IndexSearch(context, new IndexCache(0), files, pin);
       Selection all = index.select(ALL_BLOCKS, 0, 0, descriptor.summary().blockCount());

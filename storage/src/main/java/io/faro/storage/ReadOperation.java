@@ -1,7 +1,6 @@
 package io.faro.storage;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -16,14 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The pinned runs and the two steps of one read: search the indexes, then load blocks. In each
- * step, the disks work in parallel while the calling thread handles the runs in the buffer. What a
- * failed or hung disk holds is omitted.
+ * step, the disks work in parallel while the calling thread handles what is in the buffer or the
+ * index cache. What a failed or hung disk holds is omitted.
  */
 final class ReadOperation {
   /** Searches one run, for at most {@code limit} entries. */
   interface Searcher {
     Selection search(IndexSearch index, PinnedRun pin, int limit) throws IOException;
   }
+
+  private record Search(List<Selection> selections, List<PinnedRun> uncachedRuns) {}
 
   private final StoreContext context;
   private final RunBuffer buffer;
@@ -59,18 +60,22 @@ final class ReadOperation {
   CompletableFuture<List<Selection>> search(List<PinnedRun> runs, int limit, Searcher searcher) {
     return Futures.allOf(runs.stream().map(PinnedRun::indexed).toList())
         .thenCompose(
-            ignored ->
-                runByDisk(
-                    runs,
-                    PinnedRun::getDisk,
-                    (part, files) -> searchRuns(part, files, limit, searcher),
-                    abandoned -> {}))
-        .thenApply(
-            parts ->
-                parts.stream()
-                    .flatMap(List::stream)
-                    .sorted(Comparator.comparingLong(selection -> selection.source.run().id))
-                    .toList());
+            ignored -> {
+              Search cached = searchRuns(runs, new SegmentFiles(false), limit, searcher);
+              return runByDisk(
+                      cached.uncachedRuns,
+                      PinnedRun::getDisk,
+                      (part, files) -> searchRuns(part, files, limit, searcher),
+                      abandoned -> {})
+                  .thenApply(
+                      parts -> {
+                        List<Selection> selections = cached.selections;
+                        parts.forEach(part -> selections.addAll(part.selections));
+                        selections.sort(
+                            Comparator.comparingLong(selection -> selection.source.run().id));
+                        return selections;
+                      });
+            });
   }
 
   CompletableFuture<ByteBuf> load(List<Selection> selections, boolean verifyMemory) {
@@ -80,16 +85,13 @@ final class ReadOperation {
             selection -> selection.source.getDisk(),
             (part, files) -> loader.load(part, files, verifyMemory),
             ByteBuf::release)
-        .thenApply(
-            parts ->
-                parts.size() == 1
-                    ? parts.get(0)
-                    : Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new)));
+        .thenApply(BlockLoader::concatenate);
   }
 
-  private List<Selection> searchRuns(
+  private Search searchRuns(
       List<PinnedRun> runs, SegmentFiles files, int limit, Searcher searcher) {
     List<Selection> selections = new ArrayList<>();
+    List<PinnedRun> uncachedRuns = new ArrayList<>();
     int remainingCount = limit;
     for (int index = 0; index < runs.size() && remainingCount > 0; index++) {
       PinnedRun pin = runs.get(index);
@@ -100,11 +102,13 @@ final class ReadOperation {
           selections.add(selection);
           remainingCount -= selection.size();
         }
+      } catch (SegmentFiles.WouldBlockException e) {
+        uncachedRuns.add(pin);
       } catch (IOException e) {
         Damage.markUnreadable(context, pin, e.toString());
       }
     }
-    return selections;
+    return new Search(selections, uncachedRuns);
   }
 
   /** Applies {@code work} to the items of each disk. {@code discard} gets unused results. */
@@ -125,7 +129,7 @@ final class ReadOperation {
     if (!buffered.isEmpty()) {
       results.add(
           CompletableFuture.completedFuture(buffered)
-              .thenApply(part -> work.apply(part, new SegmentFiles())));
+              .thenApply(part -> work.apply(part, new SegmentFiles(false))));
     }
     return Futures.collectSuccesses(
         results,
@@ -145,7 +149,7 @@ final class ReadOperation {
         disk.io.submit(
             disk.io.readers,
             () -> {
-              try (SegmentFiles files = new SegmentFiles()) {
+              try (SegmentFiles files = new SegmentFiles(true)) {
                 return work.apply(files);
               }
             });

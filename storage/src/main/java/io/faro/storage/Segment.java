@@ -23,8 +23,8 @@ final class Segment {
 
   final Set<Run> runs = new LinkedHashSet<>();
 
-  /** The end of the last completed write. */
-  long length;
+  /** The end of the last completed write. It may be read without the lock. */
+  volatile long length;
 
   long liveBytes;
   long deadBytes;

@@ -16,9 +16,22 @@ import java.util.Map;
 final class SegmentFiles implements Closeable {
   private static final int MAX_OPEN_FILES = 4;
 
+  /** The read needs a disk, and the task must not block. */
+  static final class WouldBlockException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final Map<Segment, OpenFile> files = new LinkedHashMap<>();
+  private final boolean mayBlock;
+
+  SegmentFiles(boolean mayBlock) {
+    this.mayBlock = mayBlock;
+  }
 
   void read(Segment segment, long position, ByteBuffer destination) throws IOException {
+    if (!mayBlock) {
+      throw new WouldBlockException();
+    }
     OpenFile file = files.get(segment);
     if (file == null) {
       if (files.size() == MAX_OPEN_FILES) {

@@ -54,6 +54,19 @@ class CorruptionTest extends StoreFixture {
   }
 
   @Test
+  void aCorruptBlockWithinALargeExtentCostsOnlyItself() throws IOException {
+    List<Block> large = Block.listOfAttempt(RUN_COUNT, 5, 30_000);
+    append(SHUFFLE, getPlacement(SHUFFLE), large, true).synced().join();
+    restart();
+    flipBit(findBlock(large.get(2)) + 5000);
+    written.addAll(large);
+    written.remove(large.get(2));
+
+    assertBlocks(readAll(SHUFFLE), written);
+    assertThat(lossReports).hasSize(1);
+  }
+
+  @Test
   void aCorruptIndexChunkCostsOnlyItsEntries() throws IOException {
     restart();
     flipBit(findBlock(written.get(0)) - 1);

@@ -148,6 +148,13 @@ public final class LocalFileAccess implements FileAccess {
         : FileChannel.open(file, options);
   }
 
+  private static boolean isAligned(ByteBuffer buffer, long position) {
+    return buffer.isDirect()
+        && position % ALIGNMENT == 0
+        && buffer.remaining() % ALIGNMENT == 0
+        && buffer.alignmentOffset(buffer.position(), ALIGNMENT) == 0;
+  }
+
   private final class LocalFile implements OpenFile {
     private final FileChannel channel;
     private final boolean direct;
@@ -162,7 +169,9 @@ public final class LocalFileAccess implements FileAccess {
       long offset = position;
       while (destination.hasRemaining()) {
         int byteCount =
-            direct ? readUnaligned(destination, offset) : channel.read(destination, offset);
+            direct && !isAligned(destination, offset)
+                ? readUnaligned(destination, offset)
+                : channel.read(destination, offset);
         if (byteCount <= 0) {
           throw new EOFException("the file ends before byte " + offset);
         }
