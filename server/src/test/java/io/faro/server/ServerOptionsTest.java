@@ -34,10 +34,10 @@ class ServerOptionsTest {
 
   @Test
   void reportsAWildcardHttpAddressWithTheAdvertisedHost() {
-    entries.put("advertised-address", "node1:9400");
+    entries.put("advertised-address", "host-a:9400");
     entries.put("http-address", "0.0.0.0:9401");
 
-    assertThat(parseSettings().httpAddress()).isEqualTo("node1:9401");
+    assertThat(parseSettings().httpAddress()).isEqualTo("host-a:9401");
   }
 
   private ServerSettings parseSettings() {
