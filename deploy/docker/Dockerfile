@@ -11,6 +11,7 @@ COPY --from=kubectl /bin/kubectl /usr/local/bin/kubectl
 COPY bin /opt/faro/bin
 COPY lib /opt/faro/lib
 ENV PATH=/opt/faro/bin:${PATH}
+RUN faro archive-classes
 USER 10001:10001
 EXPOSE 9400 9401 9700 9701
 # A server flushes on SIGTERM. Give it time: docker run --stop-timeout 900.

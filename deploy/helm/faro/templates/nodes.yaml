@@ -29,7 +29,7 @@ metadata:
   labels: {{- include "faro.labels" $context | nindent 4 }}
 spec:
   maxUnavailable: 1
-  # A server under a maintenance lock is not ready, and may be evicted.
+  # A pod that cannot start must not block a node drain.
   unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {{- include "faro.labels" $context | nindent 6 }}

@@ -10,6 +10,6 @@ public final class Main {
 
   public static void main(String[] args) {
     Logging.configure(Level.ERROR);
-    System.exit(FaroCommand.createCommandLine().execute(args));
+    System.exit(FaroCommand.createCommandLine(args).execute(args));
   }
 }

@@ -70,7 +70,7 @@ final class DiskCommand {
       name = "add",
       description = {
         "Start using an empty or drained data directory, without a restart.",
-        "Also add it to the server's data-dirs."
+        "The server remembers it. Also add it to data-dirs, so that the file stays accurate."
       })
   void addDisk(@Mixin Target target) {
     target.callServer(Methods.ADD_DISK);

@@ -16,7 +16,7 @@ public final class Logging {
   private Logging() {}
 
   /** Sets the level of Faro's loggers, unless {@code logback.configurationFile} is set. */
-  public static void configure(Level level) {
+  public static synchronized void configure(Level level) {
     if (System.getProperty("logback.configurationFile") != null) {
       return;
     }

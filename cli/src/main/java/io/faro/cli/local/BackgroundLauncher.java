@@ -1,5 +1,6 @@
 package io.faro.cli.local;
 
+import io.faro.cli.supervisor.ClassDataArchive;
 import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.PidFile;
 import java.io.File;
@@ -38,6 +39,7 @@ public final class BackgroundLauncher {
     command.add(isOnPath("setsid") ? "setsid" : "nohup");
     command.add(JavaCommand.getExecutable());
     command.addAll(JavaCommand.readOptions(JavaCommand.COMMAND_OPTIONS_FILE));
+    command.addAll(ClassDataArchive.getJvmOptions(JavaCommand.getClassPath()));
     command.addAll(List.of("-cp", JavaCommand.getClassPath(), mainClass));
     command.addAll(arguments);
     Path logFile = directory.getLauncherLogFile();
@@ -78,7 +80,8 @@ public final class BackgroundLauncher {
     return true;
   }
 
-  private static boolean isOnPath(String executable) {
+  /** Returns whether a directory of the environment variable PATH holds {@code executable}. */
+  public static boolean isOnPath(String executable) {
     return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, executable)));
   }

@@ -9,7 +9,6 @@ import io.faro.coordinator.CoordinatorOptions;
 import io.faro.coordinator.CoordinatorProcess;
 import io.faro.core.Address;
 import io.faro.core.config.Configuration;
-import io.faro.server.ServerOptions;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
@@ -23,7 +22,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -31,14 +29,6 @@ import java.util.stream.IntStream;
  * a cluster, it keeps the keys, addresses and options that the spec does not override.
  */
 final class ClusterConfigurator {
-  private static final Map<String, String> SPARK_SETTINGS =
-      Map.of(
-          "spark.shuffle.manager", "io.faro.spark.FaroShuffleManager",
-          "spark.shuffle.sort.io.plugin.class", "io.faro.spark.FaroShuffleDataIO",
-          "spark.shuffle.reduceLocality.enabled", "false",
-          "spark.dynamicAllocation.shuffleTracking.enabled", "false",
-          "spark.sql.adaptive.localShuffleReader.enabled", "false");
-
   private final LocalClusterSpec spec;
   private final ClusterDirectory directory;
   private final PortReservations ports;
@@ -129,10 +119,10 @@ final class ClusterConfigurator {
         options.put("data-dir", node.path().resolve("data").toString());
       }
     }
-    options.putAll(spec.getNodes(kind).getOptions(index));
-    // An invalid option must not be written, because later starts keep it.
-    Configuration.parse(
-        options, kind == NodeKind.SERVER ? ServerOptions.ALL : CoordinatorOptions.ALL);
+    spec.getNodes(kind)
+        .getOptions(index)
+        .forEach((key, value) -> PropertiesFiles.override(options, key, value));
+
     return options;
   }
 
@@ -156,8 +146,6 @@ final class ClusterConfigurator {
     PropertiesFiles.write(directory.getAdminPropertiesFile(), options);
     options.put("credential-file", directory.getClientCredentialFile().toString());
     PropertiesFiles.write(directory.getClientPropertiesFile(), options);
-    Map<String, String> sparkOptions = new TreeMap<>(SPARK_SETTINGS);
-    options.forEach((key, value) -> sparkOptions.put("spark.faro." + key, value));
-    PropertiesFiles.write(directory.getSparkPropertiesFile(), sparkOptions);
+    PropertiesFiles.write(directory.getSparkPropertiesFile(), SparkProperties.create(options));
   }
 }

@@ -2,6 +2,10 @@ package io.faro.cli.local;
 
 import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.NodeKind;
+import io.faro.coordinator.CoordinatorOptions;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.Option;
+import io.faro.server.ServerOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -152,8 +156,8 @@ public record LocalClusterSpec(
       }
       return new LocalClusterSpec(
           directory,
-          servers.build(),
-          coordinators.build(),
+          servers.build(ServerOptions.ALL),
+          coordinators.build(CoordinatorOptions.ALL),
           dataDirectoryCount,
           restartDelay,
           versionsDirectory);
@@ -186,7 +190,10 @@ public record LocalClusterSpec(
       optionsByIndex.put(index, nodeOptions);
     }
 
-    Nodes build() {
+    /** Rejects an invalid option before it is written, because later starts would keep it. */
+    Nodes build(List<Option<?>> knownOptions) {
+      Configuration.parse(options, knownOptions);
+      optionsByIndex.values().forEach(entries -> Configuration.parse(entries, knownOptions));
       return new Nodes(
           count,
           new LinkedHashMap<>(options),

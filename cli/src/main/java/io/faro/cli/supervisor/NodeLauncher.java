@@ -46,9 +46,11 @@ public record NodeLauncher(
     } else {
       command.add("@" + getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE));
     }
+    String versionClassPath = isOwnVersion ? classPath : getInstalledClassPath(version);
+    command.addAll(ClassDataArchive.getJvmOptions(versionClassPath));
     command.addAll(jvmOptions);
     command.add("-cp");
-    command.add(isOwnVersion ? classPath : getInstalledClassPath(version));
+    command.add(versionClassPath);
     command.add(mainClass);
     command.add(configurationFile.toString());
     return command;

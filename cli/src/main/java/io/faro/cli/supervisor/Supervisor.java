@@ -50,6 +50,7 @@ public final class Supervisor {
   private long nextStartNanos = System.nanoTime();
   private int startCount;
   private int failedStartCount;
+  private boolean skipDelay;
 
   /** Creates a supervisor that calls {@code startListener} with each process that it starts. */
   public Supervisor(
@@ -105,7 +106,7 @@ public final class Supervisor {
   /** Ends {@link #hold}. If the node is down, it starts without the rest of its restart delay. */
   public synchronized void release() {
     held = false;
-    nextStartNanos = System.nanoTime();
+    skipDelay = findProcess().isEmpty();
     notifyAll();
   }
 
@@ -153,6 +154,7 @@ public final class Supervisor {
     if (stopping) {
       return Optional.empty();
     }
+    skipDelay = false;
     String version = versionSelector.selectVersion();
     state.delete(READY_VERSION);
     ProcessBuilder builder =
@@ -168,7 +170,7 @@ public final class Supervisor {
   }
 
   private boolean isStartDue() {
-    return System.nanoTime() - nextStartNanos >= 0;
+    return skipDelay || System.nanoTime() - nextStartNanos >= 0;
   }
 
   private void awaitExit(Process running) throws IOException, InterruptedException {

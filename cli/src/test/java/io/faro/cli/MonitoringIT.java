@@ -1,0 +1,184 @@
+package io.faro.cli;
+
+import static io.faro.cli.support.CommandResult.runProcess;
+import static io.faro.cli.support.Waits.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
+import io.faro.cli.local.LocalNode;
+import io.faro.cli.local.PortReservations;
+import io.faro.cli.support.Http;
+import io.faro.cli.support.Programs;
+import io.faro.cli.support.TestApplication;
+import io.faro.core.Address;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the shipped monitoring files and the status page against a running cluster. */
+class MonitoringIT {
+  private static final Path ROOT = Path.of("..").toAbsolutePath();
+  private static final Path PROMETHEUS_DIRECTORY = ROOT.resolve("deploy/prometheus");
+  private static final Path DASHBOARD_FILE = ROOT.resolve("deploy/grafana/dashboard.json");
+  private static final String APPLICATION_NAME = "<img src=x onerror=alert(1)> & report";
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final HttpClient HTTP = HttpClient.newHttpClient();
+
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static TestApplication application;
+  private static String monitorToken;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        LocalCluster.start(
+            LocalClusterSpec.builder(directory.resolve("cluster"))
+                .serverCount(3)
+                .coordinatorOption("dead-timeout", "3s")
+                .build());
+    monitorToken = Files.readString(cluster.getDirectory().getMonitorCredentialFile()).strip();
+    application = new TestApplication(cluster.getClientProperties(), APPLICATION_NAME);
+    application.verifyShuffle(application.writeShuffle());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    try (LocalCluster unusedCluster = cluster;
+        TestApplication unusedApplication = application) {
+      // Closes those that were started.
+    }
+  }
+
+  @Test
+  void exportsEveryMetricThatAlertsDashboardAndManualName() throws Exception {
+    cluster.awaitServing();
+    String exported =
+        fetchMetrics(cluster.getServers().get(0)) + fetchMetrics(cluster.getCoordinators().get(0));
+    for (Path file :
+        List.of(
+            PROMETHEUS_DIRECTORY.resolve("alerts.yaml"),
+            DASHBOARD_FILE,
+            ROOT.resolve("docs/operations.md"))) {
+      assertThat(findMetricNames(Files.readString(file)))
+          .as(file.toString())
+          .isNotEmpty()
+          .isSubsetOf(findMetricNames(exported));
+    }
+  }
+
+  @Test
+  void prometheusScrapesAnswersDashboardAndAlerts() throws Exception {
+    Programs.assumeInstalled("prometheus");
+    Programs.assumeInstalled("promtool");
+    Path configurationFile = writePrometheusFiles();
+    runProcess(directory, "promtool", "check", "config", configurationFile).assertSuccess();
+    LocalNode server = cluster.getServers().get(2);
+    try (PortReservations ports = new PortReservations()) {
+      Address address = ports.reserveAddress();
+      Process prometheus =
+          new ProcessBuilder(
+                  "prometheus",
+                  "--config.file=" + configurationFile,
+                  "--storage.tsdb.path=" + directory.resolve("tsdb"),
+                  "--web.listen-address=" + address)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve("prometheus.log").toFile())
+              .start();
+      try {
+        awaitSeries(address, "sum(up) == 4 and sum(faro_server_pushed_bytes_total) > 0");
+        for (String query : JSON.readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr")) {
+          awaitSeries(address, query.replace("$__rate_interval", "1m"));
+        }
+        server.hold();
+        server.kill();
+        awaitSeries(address, "ALERTS{alertname='FaroServerDead'}");
+      } finally {
+        prometheus.destroyForcibly().waitFor();
+        server.release();
+      }
+    }
+  }
+
+  @Test
+  void browserShowsFleetAndApplicationNameAsText() throws Exception {
+    Programs.assumeInstalled("chromium");
+    List<Object> command =
+        new ArrayList<>(
+            List.of(
+                "chromium",
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + directory.resolve("browser"),
+                "--dump-dom"));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox");
+    }
+    command.add(
+        "http://monitor:%s@%s/"
+            .formatted(monitorToken, cluster.getCoordinators().get(0).getHttpAddress()));
+
+    String document = runProcess(directory, command.toArray()).assertSuccess().output();
+
+    assertThat(document)
+        .contains("<b>server-1</b>", "<b>server-3</b>", "<td>leader</td>", "<td>alice</td>")
+        .contains("<td>&lt;img src=x onerror=alert(1)&gt; &amp; report</td>")
+        .doesNotContain("<img");
+  }
+
+  private static Path writePrometheusFiles() throws IOException {
+    Files.copy(PROMETHEUS_DIRECTORY.resolve("alerts.yaml"), directory.resolve("alerts.yaml"));
+    Files.writeString(directory.resolve("monitor.credential"), monitorToken + "\n");
+    List<String> targets = new ArrayList<>();
+    cluster.getServers().forEach(node -> targets.add(node.getHttpAddress().toString()));
+    cluster.getCoordinators().forEach(node -> targets.add(node.getHttpAddress().toString()));
+    JSON.writeValue(
+        directory.resolve("targets.json").toFile(), List.of(Map.of("targets", targets)));
+    return Files.writeString(
+        directory.resolve("prometheus.yaml"),
+        Files.readString(PROMETHEUS_DIRECTORY.resolve("prometheus.yaml")).replace("15s", "2s"));
+  }
+
+  private static void awaitSeries(Address prometheus, String query) {
+    String url = "http://" + prometheus + "/api/v1/query?query=" + URLEncoder.encode(query, UTF_8);
+    await()
+        .alias(query)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(
+            () -> JSON.readTree(Http.fetch(HTTP, url, "").body()),
+            (JsonNode response) -> !response.at("/data/result").isEmpty());
+  }
+
+  private static String fetchMetrics(LocalNode node) throws Exception {
+    return Http.fetch(HTTP, "http://" + node.getHttpAddress() + "/metrics", monitorToken).body();
+  }
+
+  private static List<String> findMetricNames(String text) {
+    return Pattern.compile("faro_(server|coordinator)_\\w+")
+        .matcher(text)
+        .results()
+        .map(MatchResult::group)
+        .distinct()
+        .toList();
+  }
+}

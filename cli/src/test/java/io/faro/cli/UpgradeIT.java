@@ -1,0 +1,130 @@
+package io.faro.cli;
+
+import static io.faro.cli.support.CommandResult.runAdmin;
+import static io.faro.cli.support.Waits.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
+import io.faro.cli.local.LocalNode;
+import io.faro.cli.support.Builds;
+import io.faro.cli.support.TestApplication;
+import io.faro.core.Version;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.ServerStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes the version of a cluster under load. The client keeps the old version throughout. */
+class UpgradeIT {
+  private static final String OLD = Version.CURRENT;
+  private static final String NEW = "99.0.0";
+
+  @TempDir Path directory;
+
+  @Test
+  void upgradesAfterCanaryAndRollback() throws Exception {
+    try (LocalCluster cluster = startCluster(3);
+        TestApplication application = new TestApplication(cluster.getClientProperties(), "job")) {
+      Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      TestApplication.Shuffle unread = application.writeShuffle();
+      try (TestApplication.Load unused = application.startLoad()) {
+        JsonNode canary =
+            runAdmin(
+                    cluster,
+                    "upgrade start --target-version " + NEW + " --max-waves 1 --wait --json")
+                .assertSuccess()
+                .parseJson();
+        assertThat(canary.get("state").asText()).isEqualTo("paused");
+        assertThat(getServerVersions(cluster)).containsExactlyInAnyOrder(NEW, OLD, OLD);
+        runAdmin(cluster, "upgrade finalize").assertFailure(1, "paused");
+
+        runAdmin(cluster, "upgrade resume --max-waves 1 --wait").assertSuccess();
+        assertThat(getServerVersions(cluster)).containsExactlyInAnyOrder(NEW, NEW, OLD);
+        runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
+        assertThat(getServerVersions(cluster)).containsExactly(OLD, OLD, OLD);
+        assertThat(cluster.getServers())
+            .extracting(LocalNode::getStartCount)
+            .containsExactlyInAnyOrder(3, 3, 1);
+
+        assertThat(
+                runAdmin(cluster, "upgrade start --target-version " + NEW + " --wait")
+                    .assertSuccess()
+                    .output())
+            .contains("Upgrade to " + NEW + " completed", "6 of 6 processes");
+        runAdmin(cluster, "upgrade finalize").assertSuccess();
+        runAdmin(cluster, "upgrade rollback").assertFailure(1, "finalized");
+      }
+      assertThat(getServerVersions(cluster)).containsExactly(NEW, NEW, NEW);
+      assertThat(cluster.getAdminClient().getStatus().getCoordinatorsList())
+          .extracting(CoordinatorStatus::getVersion)
+          .containsExactly(NEW, NEW, NEW);
+      application.verifyShuffle(unread);
+    }
+  }
+
+  @Test
+  void pausesAtVersionThatIsMissingOrCannotStart() throws Exception {
+    try (LocalCluster cluster = startCluster(1);
+        TestApplication application = new TestApplication(cluster.getClientProperties(), "job")) {
+      TestApplication.Shuffle unread = application.writeShuffle();
+      try (TestApplication.Load unused = application.startLoad()) {
+        runAdmin(cluster, "upgrade start --target-version " + NEW + " --wait")
+            .assertFailure(1, "paused", NEW, OLD);
+
+        Path library = Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+        Files.delete(library.resolve("faro-storage.jar"));
+        runAdmin(cluster, "upgrade resume --wait").assertFailure(1, "paused", NEW, OLD);
+
+        runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
+      }
+      assertThat(getServerVersions(cluster)).containsExactly(OLD, OLD, OLD);
+      assertThat(cluster.getServers()).filteredOn(node -> node.getStartCount() == 1).hasSize(2);
+      application.verifyShuffle(unread);
+    }
+  }
+
+  @Test
+  void rollsBackServerWhoseStableVersionNoLongerStarts() throws Exception {
+    try (LocalCluster cluster = startCluster(1)) {
+      Path library = Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      runAdmin(cluster, "upgrade start --target-version " + NEW + " --max-waves 1 --wait")
+          .assertSuccess();
+      LocalNode canary =
+          cluster.getServers().stream()
+              .filter(n -> n.getStartCount() == 2)
+              .findFirst()
+              .orElseThrow();
+      // The end of the trial period has the same effect.
+      Path state = canary.getConfigurationFile().getParent();
+      Files.writeString(state.resolve("stable-version"), NEW);
+      Files.delete(state.resolve("trial-version"));
+      Files.delete(library.resolve("faro-storage.jar"));
+      canary.kill();
+      await().until(() -> canary.getStartCount() > 3);
+
+      runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
+
+      cluster.awaitServing();
+      assertThat(getServerVersions(cluster)).containsExactly(OLD, OLD, OLD);
+    }
+  }
+
+  private LocalCluster startCluster(int coordinatorCount) throws Exception {
+    return LocalCluster.start(
+        LocalClusterSpec.builder(directory)
+            .serverCount(3)
+            .coordinatorCount(coordinatorCount)
+            .build());
+  }
+
+  private static List<String> getServerVersions(LocalCluster cluster) {
+    return cluster.getAdminClient().getStatus().getServersList().stream()
+        .map(ServerStatus::getVersion)
+        .toList();
+  }
+}

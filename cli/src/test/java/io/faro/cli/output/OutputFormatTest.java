@@ -1,0 +1,57 @@
+package io.faro.cli.output;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorState;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.ServerStatus;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class OutputFormatTest {
+  @Test
+  void alignsColumnsAndEscapesControlCharacters() {
+    Table table = new Table("NAME", "USER").addRow("a\n\u001b[2J", "").addRow("b", "é");
+
+    assertThat(table.toString().lines())
+        .containsExactly(
+            "NAME" + " ".repeat(14) + "USER", "a\\u000a\\u001b[2J  -", "b" + " ".repeat(17) + "é");
+  }
+
+  @Test
+  void encodesEveryFieldWithPlainValues() throws IOException {
+    ClusterStatus status =
+        ClusterStatus.newBuilder()
+            .setClusterId("\"é\"")
+            .setApplicationQuotaBytes(1L << 50)
+            .addCoordinators(
+                CoordinatorStatus.newBuilder()
+                    .setState(CoordinatorState.COORDINATOR_STATE_CATCHING_UP)
+                    .setIncarnation(-1))
+            .build();
+
+    JsonNode json = new ObjectMapper().readTree(Json.encode(status));
+
+    assertThat(json.get("cluster_id").textValue()).isEqualTo("\"é\"");
+    assertThat(json.get("application_quota_bytes").longValue()).isEqualTo(1L << 50);
+    assertThat(json.get("application_count").isInt()).isTrue();
+    assertThat(json.get("servers").isArray()).isTrue();
+    assertThat(json.get("upgrade").isNull()).isTrue();
+    assertThat(json.at("/coordinators/0/state").textValue()).isEqualTo("catching_up");
+    assertThat(json.at("/coordinators/0/incarnation").textValue()).isEqualTo("ffffffffffffffff");
+  }
+
+  @Test
+  void showsStateThatOnlyNewerVersionsKnow() {
+    ClusterStatus status =
+        ClusterStatus.newBuilder()
+            .addServers(ServerStatus.newBuilder().setName("host-1").setStatusValue(77))
+            .build();
+
+    assertThat(StatusText.formatCluster(status)).contains("unknown: 1", "host-1");
+    assertThat(Json.encode(status)).contains("host-1");
+  }
+}

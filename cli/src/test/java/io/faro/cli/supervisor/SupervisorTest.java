@@ -1,0 +1,150 @@
+package io.faro.cli.supervisor;
+
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.STABLE_VERSION;
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
+import static io.faro.cli.support.Waits.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.NodeLifecycle;
+import io.faro.core.Version;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SupervisorTest {
+  @TempDir Path directory;
+  private StateDirectory state;
+  private NodeLauncher launcher;
+  private Supervisor supervisor;
+
+  /** A node whose behavior is a system property in its version's JVM options. */
+  public static final class FakeNode {
+    private FakeNode() {}
+
+    public static void main(String[] args) throws Exception {
+      String behavior = System.getProperty("behavior", "serve");
+      if (behavior.equals("removed")) {
+        System.exit(NodeLifecycle.EXIT_REMOVED);
+      }
+      if (!behavior.equals("hang")) {
+        new StateDirectory(Path.of(System.getenv(StateDirectory.ENVIRONMENT_VARIABLE)))
+            .write(READY_VERSION, behavior);
+      }
+      // Returns when the test's JVM exits.
+      System.in.read();
+    }
+  }
+
+  @AfterEach
+  void stopSupervisor() throws InterruptedException {
+    supervisor.requestStop(true);
+    supervisor.awaitStop();
+  }
+
+  @Test
+  void replacesNewVersionThatNeverBecomesReady() throws IOException {
+    createSupervisor(Duration.ZERO, Duration.ofMillis(100));
+    installVersion("2", "hang");
+    state.write(TARGET_VERSION, "2");
+
+    supervisor.start();
+
+    await().until(supervisor::isReady);
+    assertThat(state.read(READY_VERSION)).contains("serve");
+    assertThat(state.read(STABLE_VERSION)).contains(Version.CURRENT);
+    assertThat(supervisor.getStartCount()).isEqualTo(2);
+  }
+
+  @Test
+  void confirmsNewVersionThatIsReadyAfterTrialPeriod() throws IOException {
+    createSupervisor(Duration.ZERO, Duration.ofSeconds(3));
+    installVersion("2", "hang");
+    state.write(TARGET_VERSION, "2");
+
+    supervisor.start();
+    await().until(() -> supervisor.getStartCount() == 1);
+    state.write(READY_VERSION, "2");
+
+    await().until(() -> state.read(STABLE_VERSION).equals(Optional.of("2")));
+    assertThat(supervisor.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotRestartRemovedNode() throws Exception {
+    createSupervisor(Duration.ZERO, Duration.ofDays(1));
+    installVersion("2", "removed");
+    state.write(STABLE_VERSION, "2");
+
+    supervisor.start();
+
+    assertThat(supervisor.awaitStop()).isEqualTo(NodeLifecycle.EXIT_REMOVED);
+    assertThat(supervisor.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsDuringRestartDelay() throws Exception {
+    createSupervisor(Duration.ofDays(1), Duration.ofDays(1));
+    supervisor.start();
+    await().until(supervisor::isReady);
+    supervisor.findProcess().orElseThrow().destroyForcibly().waitFor();
+
+    supervisor.requestStop(false);
+
+    supervisor.awaitStop();
+    assertThat(supervisor.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void releaseEndsRestartDelay() throws Exception {
+    createSupervisor(Duration.ofDays(1), Duration.ofDays(1));
+    supervisor.start();
+    await().until(supervisor::isReady);
+    supervisor.hold();
+    supervisor.findProcess().orElseThrow().destroyForcibly().waitFor();
+
+    supervisor.release();
+
+    await().until(() -> supervisor.getStartCount() == 2);
+  }
+
+  @Test
+  void versionCannotNameAnotherDirectory() throws IOException {
+    createSupervisor(Duration.ZERO, Duration.ZERO);
+    installVersion("2", "serve");
+
+    assertThat(launcher.isInstalled("2")).isTrue();
+    assertThat(launcher.isInstalled("2/../faro-2")).isFalse();
+  }
+
+  private void createSupervisor(Duration restartDelay, Duration trialPeriod) {
+    state = new StateDirectory(directory);
+    launcher =
+        new NodeLauncher(
+            NodeKind.COORDINATOR,
+            directory,
+            JavaCommand.getClassPath(),
+            FakeNode.class.getName(),
+            List.of(),
+            directory.resolve("unused.properties"));
+    supervisor =
+        new Supervisor(
+            state,
+            launcher,
+            Redirect.DISCARD,
+            new Supervisor.Timing(restartDelay, trialPeriod),
+            process -> {});
+  }
+
+  private void installVersion(String version, String behavior) throws IOException {
+    Path library = Files.createDirectories(directory.resolve("faro-" + version + "/lib"));
+    Files.writeString(library.resolve(JavaCommand.NODE_OPTIONS_FILE), "-Dbehavior=" + behavior);
+  }
+}

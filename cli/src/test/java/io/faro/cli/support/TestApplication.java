@@ -1,0 +1,139 @@
+package io.faro.cli.support;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.client.Application;
+import io.faro.client.ApplicationInfo;
+import io.faro.client.Blocking;
+import io.faro.client.BlockingReader;
+import io.faro.client.BlockingWriter;
+import io.faro.client.ClientOptions;
+import io.faro.client.CommitRegistry;
+import io.faro.client.FaroClient;
+import io.faro.client.ShuffleHandle;
+import io.faro.client.ShuffleSpec;
+import io.faro.core.Durability;
+import io.faro.core.config.Configuration;
+import io.faro.transport.auth.Credential;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+
+/** An application that writes seeded shuffles through the Java client, and checks every byte. */
+public final class TestApplication implements AutoCloseable {
+  private static final int MAP_COUNT = 3;
+  private static final int PARTITION_COUNT = 24;
+  private static final int STREAM_BYTES = 8_192;
+
+  /** Makes the client spread a shuffle over every server. */
+  private static final long ESTIMATED_BYTES = 1L << 40;
+
+  private static final long JOB_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final FaroClient client;
+  private final Application application;
+  private final AtomicInteger nextShuffleId = new AtomicInteger();
+
+  /** A shuffle whose maps have committed. */
+  public record Shuffle(int id, ShuffleHandle handle, CommitRegistry commits) {}
+
+  /** Jobs that run until {@link #close}, which throws the first failure. */
+  public interface Load extends AutoCloseable {}
+
+  public TestApplication(Map<String, String> clientProperties, String name) throws IOException {
+    Configuration configuration = Configuration.parse(clientProperties, ClientOptions.ALL);
+    Credential credential = Credential.load(configuration.get(ClientOptions.CREDENTIAL_FILE));
+    client = FaroClient.open(configuration);
+    try {
+      application =
+          Blocking.await(
+              client.registerApplication(
+                  configuration.get(ClientOptions.COORDINATORS),
+                  () -> credential,
+                  new ApplicationInfo(name, "alice", "engine-id-7", Durability.REPLICATED)));
+    } catch (IOException e) {
+      client.close();
+      throw e;
+    }
+  }
+
+  public long getId() {
+    return application.getApplicationId();
+  }
+
+  public Shuffle writeShuffle() throws IOException {
+    int shuffleId = nextShuffleId.getAndIncrement();
+    ShuffleHandle handle =
+        application.registerShuffle(
+            new ShuffleSpec(shuffleId, PARTITION_COUNT, ESTIMATED_BYTES, Durability.REPLICATED));
+    CommitRegistry commits = new CommitRegistry(MAP_COUNT, PARTITION_COUNT);
+    for (int mapIndex = 0; mapIndex < MAP_COUNT; mapIndex++) {
+      try (BlockingWriter writer = new BlockingWriter(client.newWriter(handle, mapIndex))) {
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+          writer.write(partition, generateStream(shuffleId, mapIndex, partition), 0, STREAM_BYTES);
+        }
+        commits.commit(mapIndex, writer.commit());
+      }
+    }
+    return new Shuffle(shuffleId, handle, commits);
+  }
+
+  /** Reads {@code shuffle}, and fails unless it has each written byte exactly once. */
+  public void verifyShuffle(Shuffle shuffle) throws IOException {
+    List<String> streamIds = new ArrayList<>();
+    try (BlockingReader reader =
+        new BlockingReader(
+            client.newReader(
+                shuffle.handle(),
+                shuffle.commits().takeSnapshot().newReadRequest(0, PARTITION_COUNT)))) {
+      while (reader.nextStream()) {
+        streamIds.add(reader.getAttemptId() + "/" + reader.getPartition());
+        assertThat(reader.openStream().readAllBytes())
+            .isEqualTo(generateStream(shuffle.id(), reader.getAttemptId(), reader.getPartition()));
+      }
+    }
+    assertThat(streamIds).hasSize(MAP_COUNT * PARTITION_COUNT).doesNotHaveDuplicates();
+  }
+
+  /** Starts jobs that each write a shuffle, and read and delete the previous one. */
+  public Load startLoad() {
+    AtomicBoolean stopRequested = new AtomicBoolean();
+    FutureTask<Void> task =
+        new FutureTask<>(
+            () -> {
+              Shuffle previous = writeShuffle();
+              do {
+                Shuffle next = writeShuffle();
+                verifyShuffle(previous);
+                application.deleteShuffle(previous.id(), MAP_COUNT);
+                previous = next;
+                LockSupport.parkNanos(JOB_INTERVAL_NANOS);
+              } while (!stopRequested.get());
+              return null;
+            });
+    new Thread(task, "load").start();
+    return () -> {
+      stopRequested.set(true);
+      task.get(10, TimeUnit.MINUTES);
+    };
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static byte[] generateStream(int shuffleId, long attemptId, int partition) {
+    byte[] bytes = new byte[STREAM_BYTES];
+    new Random((shuffleId * (long) MAP_COUNT + attemptId) * PARTITION_COUNT + partition)
+        .nextBytes(bytes);
+    return bytes;
+  }
+}

@@ -1,0 +1,71 @@
+# Alert rules for Faro. They expect that this Prometheus scrapes one cluster.
+# A planned restart triggers none of them. docs/operations.md says how to respond.
+groups:
+  - name: faro
+    rules:
+      - alert: FaroNoLeader
+        expr: absent(faro_coordinator_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator leads. Running jobs continue, but new applications cannot start.
+      - alert: FaroCoordinatorDown
+        expr: sum(faro_coordinator_members{state!~"leader|follower"}) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} coordinators do not vote."
+      - alert: FaroServerDead
+        expr: max(faro_coordinator_servers{status="dead"}) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers are dead."
+      - alert: FaroRepairStalled
+        expr: max(faro_coordinator_under_replicated_bytes) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanize1024 }}B have waited for a second copy for 30 minutes."
+      - alert: FaroUpgradeFailed
+        expr: max(faro_coordinator_upgrade_failed) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A failure has paused the upgrade. 'faro upgrade status' gives the reason.
+      - alert: FaroApplicationNearQuota
+        expr: faro_coordinator_largest_application_bytes / faro_coordinator_application_quota_bytes > 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: An application stores {{ $value | humanizePercentage }} of its quota.
+      - alert: FaroDiskUnhealthy
+        expr: faro_server_disk_healthy == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} takes no writes."
+      - alert: FaroFleetDiskLow
+        expr: sum(faro_server_disk_free_bytes) / sum(faro_server_disk_capacity_bytes) < 0.15
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Only {{ $value | humanizePercentage }} of the fleet's disk space is free.
+      - alert: FaroFleetBuffersFull
+        expr: sum(faro_server_dirty_bytes) / sum(faro_server_buffer_capacity_bytes) > 0.8
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Writers are faster than the fleet's disks, so flow control slows them.
+      - alert: FaroServerLostBlocks
+        expr: increase(faro_server_data_losses_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost its copy of some blocks."
+      - alert: FaroCredentialsRefused
+        expr: >-
+          increase(faro_server_refused_credentials_total[5m]) > 0
+          or increase(faro_coordinator_refused_credentials_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing connections with an invalid credential."
