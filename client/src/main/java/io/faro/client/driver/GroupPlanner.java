@@ -8,10 +8,9 @@ import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +30,7 @@ final class GroupPlanner {
   private final RandomGenerator random;
   private final List<Member> members;
   private final List<Member> activeMembers;
+  private final int domainCount;
   private final ByteString reportedLoads;
   private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
 
@@ -39,6 +39,8 @@ final class GroupPlanner {
     this.members = clusterMap.getMembers();
     this.activeMembers =
         members.stream().filter(member -> member.status() == Member.Status.ACTIVE).toList();
+    IntSummaryStatistics domains = members.stream().mapToInt(Member::domain).summaryStatistics();
+    this.domainCount = domains.getMax() - domains.getMin() + 1;
     this.reportedLoads = reportedLoads;
   }
 
@@ -64,46 +66,58 @@ final class GroupPlanner {
   }
 
   private List<Integer> pinServers(int replicaCount) {
-    List<Integer> serverIds = new ArrayList<>();
-    Set<Integer> usedDomains = new HashSet<>();
-    while (serverIds.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
-      Member first = sampleMember(member -> !usedDomains.contains(member.domain()));
-      if (first == null) {
+    List<Member> pinned = new ArrayList<>();
+    while (pinned.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
+      // Upgrades restart the domains in order. If the replicas are many waves apart, one of them
+      // usually keeps a job's blocks in memory until they are read.
+      int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
+      Member selected = selectLessLoaded(activeMembers, pinned, minDistance);
+      selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, 1);
+      selected = selected != null ? selected : selectLessLoaded(members, pinned, 1);
+      if (selected == null) {
         break;
       }
-      Member second =
-          sampleMember(member -> !usedDomains.contains(member.domain()) && !member.equals(first));
-      Member selected = second != null && computeLoad(second) < computeLoad(first) ? second : first;
-      if (serverIds.size() < replicaCount) {
+      if (pinned.size() < replicaCount) {
         replicaCountsByServerId.merge(selected.serverId(), 1, Integer::sum);
       }
-      serverIds.add(selected.serverId());
-      usedDomains.add(selected.domain());
+      pinned.add(selected);
     }
-    return serverIds;
+    return pinned.stream().map(Member::serverId).toList();
   }
 
-  /** Returns a random eligible member, an active one if possible, in constant expected time. */
-  private @Nullable Member sampleMember(Predicate<Member> isEligible) {
-    for (int count = 0; count < MAX_SAMPLES && !activeMembers.isEmpty(); count++) {
-      Member member = activeMembers.get(random.nextInt(activeMembers.size()));
+  /** Returns the better of two random members whose domains are far enough from the pinned ones. */
+  private @Nullable Member selectLessLoaded(
+      List<Member> pool, List<Member> pinned, int minDistance) {
+    Predicate<Member> isEligible =
+        member ->
+            pinned.stream().allMatch(other -> computeDomainDistance(member, other) >= minDistance);
+    Member first = sampleMember(pool, isEligible);
+    if (first == null) {
+      return null;
+    }
+    Member second = sampleMember(pool, isEligible.and(member -> !member.equals(first)));
+    return second != null && computeLoad(second) < computeLoad(first) ? second : first;
+  }
+
+  /** Returns a random eligible member, in constant expected time unless few are eligible. */
+  private @Nullable Member sampleMember(List<Member> pool, Predicate<Member> isEligible) {
+    for (int count = 0; count < Math.min(MAX_SAMPLES, pool.size()); count++) {
+      Member member = pool.get(random.nextInt(pool.size()));
       if (isEligible.test(member)) {
         return member;
       }
     }
-    for (List<Member> pool : List.of(activeMembers, members)) {
-      List<Member> eligible = pool.stream().filter(isEligible).toList();
-      if (!eligible.isEmpty()) {
-        return eligible.get(random.nextInt(eligible.size()));
-      }
-    }
-    return null;
+    List<Member> eligible = pool.stream().filter(isEligible).toList();
+    return eligible.isEmpty() ? null : eligible.get(random.nextInt(eligible.size()));
+  }
+
+  /** The distance is circular, so that every domain has the same number of distant ones. */
+  private int computeDomainDistance(Member first, Member second) {
+    int difference = Math.abs(first.domain() - second.domain());
+    return Math.min(difference, domainCount - difference);
   }
 
   private int computeLoad(Member member) {
-    if (member.status() != Member.Status.ACTIVE) {
-      return Integer.MAX_VALUE;
-    }
     int serverId = member.serverId();
     int reportedLoad = serverId < reportedLoads.size() ? reportedLoads.byteAt(serverId) & 0xFF : 0;
     return reportedLoad + REPLICA_LOAD * replicaCountsByServerId.getOrDefault(serverId, 0);

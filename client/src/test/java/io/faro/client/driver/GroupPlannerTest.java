@@ -51,6 +51,15 @@ class GroupPlannerTest {
   }
 
   @Test
+  void pinsTheReplicasAThirdOfAnUpgradeApart() {
+    assertThat(planGroups(newClusterMap(400, 20, Set.of()), 1000, 1L << 40, ByteString.EMPTY))
+        .allSatisfy(
+            serverIds ->
+                assertThat(Math.abs(serverIds.get(0) % 20 - serverIds.get(1) % 20))
+                    .isBetween(6, 14));
+  }
+
+  @Test
   void avoidsALoadedServer() {
     ClusterMap clusterMap = newClusterMap(6, 6, Set.of());
     ByteString loads = ByteString.copyFrom(new byte[] {0, 0, 0, (byte) 200, 0, 0, 0});
