@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which groups writers should move to a higher split level. Thread-safe.
@@ -17,6 +19,8 @@ import java.util.Map;
  * condition. See journal/hot-group-splits.md.
  */
 public final class HotGroupDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(HotGroupDetector.class);
+
   /** A skewed group has this many times the bytes of each other group of its shuffle. */
   private static final int MIN_SKEW_RATIO = 4;
 
@@ -36,23 +40,33 @@ public final class HotGroupDetector {
   private static final int MAX_GROUPS = 100_000;
 
   private static final class Traffic {
-    final int splitLevel;
+    final long applicationId;
+    final GroupPlacement placement;
     int targetLevel;
     long storedBytes;
     long recentBytes;
     int idleSampleCount;
 
-    Traffic(int splitLevel) {
-      this.splitLevel = splitLevel;
-      this.targetLevel = splitLevel;
+    Traffic(long applicationId, GroupPlacement placement) {
+      this.applicationId = applicationId;
+      this.placement = placement;
+      this.targetLevel = placement.splitLevel();
     }
 
     boolean isSplit() {
-      return targetLevel > splitLevel;
+      return targetLevel > placement.splitLevel();
     }
 
-    void raiseLevel(int levelCount) {
-      targetLevel = Math.min(GroupPlacement.MAX_SPLIT_LEVEL, splitLevel + levelCount);
+    void raiseLevel(int levelCount, String reason) {
+      targetLevel = Math.min(GroupPlacement.MAX_SPLIT_LEVEL, placement.splitLevel() + levelCount);
+      if (isSplit()) {
+        LOG.info(
+            "Splitting {} of application {} to level {}: {}",
+            placement,
+            applicationId,
+            targetLevel,
+            reason);
+      }
     }
   }
 
@@ -84,7 +98,7 @@ public final class HotGroupDetector {
             new ShuffleKey(applicationId, placement.shuffleId()), key -> new LinkedHashMap<>());
     Traffic traffic = groups.get(placement);
     if (traffic == null) {
-      traffic = new Traffic(placement.splitLevel());
+      traffic = new Traffic(applicationId, placement);
       groups.put(placement, traffic);
       groupCount++;
     }
@@ -92,7 +106,7 @@ public final class HotGroupDetector {
     traffic.recentBytes += byteCount;
     traffic.idleSampleCount = 0;
     if (!traffic.isSplit() && groupBytes >= maxGroupBytes) {
-      traffic.raiseLevel(1);
+      traffic.raiseLevel(1, "it has reached hot-group-size");
     } else if (!traffic.isSplit() && groupBytes >= minSkewedBytes) {
       splitIfSkewed(traffic, groups.values());
     }
@@ -124,14 +138,18 @@ public final class HotGroupDetector {
     long siblingBytes = 1;
     int siblingCount = 0;
     for (Traffic other : groups) {
-      if (other != traffic && other.splitLevel == 0 && !other.isSplit()) {
+      if (other != traffic && other.placement.splitLevel() == 0 && !other.isSplit()) {
         siblingBytes = Math.max(siblingBytes, other.storedBytes);
         siblingCount++;
       }
     }
     long ratio = traffic.storedBytes / siblingBytes;
-    if (traffic.splitLevel == 0 && siblingCount >= MIN_SIBLING_COUNT && ratio >= MIN_SKEW_RATIO) {
-      traffic.raiseLevel(1 + (int) Math.ceil(Math.log((double) ratio) / Math.log(3)));
+    if (traffic.placement.splitLevel() == 0
+        && siblingCount >= MIN_SIBLING_COUNT
+        && ratio >= MIN_SKEW_RATIO) {
+      traffic.raiseLevel(
+          1 + (int) Math.ceil(Math.log((double) ratio) / Math.log(3)),
+          "it has " + ratio + " times the bytes of its shuffle's other groups");
     }
   }
 
@@ -149,7 +167,7 @@ public final class HotGroupDetector {
     for (int index = 0; excessBytes > 0; index++) {
       Traffic traffic = busiestFirst.get(index);
       if (!traffic.isSplit()) {
-        traffic.raiseLevel(1);
+        traffic.raiseLevel(1, "this server is much fuller than the fleet");
       }
       excessBytes -= traffic.recentBytes;
     }
