@@ -2,12 +2,16 @@ package io.faro.jobs;
 
 import io.faro.testing.spark.DriverProtocol.Request;
 import io.faro.testing.spark.DriverProtocol.Response;
+import java.io.BufferedOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -20,6 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The process behind {@link io.faro.testing.spark.SparkDriver}. It reads Spark's properties and
  * then requests from the standard input, and runs the requests concurrently until the input ends.
+ * The responses go to the Unix socket that its argument names.
  */
 public final class DriverMain {
   private static final Logger LOG = LoggerFactory.getLogger(DriverMain.class);
@@ -33,8 +38,11 @@ public final class DriverMain {
   }
 
   public static void main(String[] arguments) throws IOException, ClassNotFoundException {
-    ObjectOutputStream responses = new ObjectOutputStream(System.out);
-    System.setOut(System.err);
+    ObjectOutputStream responses =
+        new ObjectOutputStream(
+            new BufferedOutputStream(
+                Channels.newOutputStream(
+                    SocketChannel.open(UnixDomainSocketAddress.of(arguments[0])))));
     ObjectInputStream requests = new ObjectInputStream(System.in);
     SparkConf conf = new SparkConf();
     Properties properties = (Properties) requests.readObject();

@@ -20,6 +20,14 @@ final class RemoteSpark implements AutoCloseable {
   static final String KRYO = "org.apache.spark.serializer.KryoSerializer";
   static final String JAVA = "org.apache.spark.serializer.JavaSerializer";
 
+  /** The tests are short, and many start executors. */
+  private static final List<String> FAST_START_OPTIONS =
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:+UseSerialGC",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:-BytecodeVerificationRemote");
+
   /** Ends a hung test. */
   private static final int TIMEOUT_MINUTES = 10;
 
@@ -41,7 +49,9 @@ final class RemoteSpark implements AutoCloseable {
         new SparkSetup(sparkHome, "local[4,3]")
             .addClassPathOf(RemoteSpark.class)
             .addClassPathOf(Assertions.class)
-            .addJvmOptions(List.of("-Xmx3g", "-XX:TieredStopAtLevel=1", "-XX:+UseParallelGC"))
+            .addJvmOptions(List.of("-Xmx3g", "-XX:ReservedCodeCacheSize=240m"))
+            .addJvmOptions(FAST_START_OPTIONS)
+            .addExecutorJvmOptions(FAST_START_OPTIONS)
             .setProperty("spark.sql.shuffle.partitions", "8")
             .setProperty("spark.unsafe.exceptionOnMemoryLeak", "true");
     try (Stream<Path> jars = Files.list(sparkHome.resolve("test-jars"))) {

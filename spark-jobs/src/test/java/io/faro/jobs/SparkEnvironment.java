@@ -1,5 +1,7 @@
 package io.faro.jobs;
 
+import ch.qos.logback.classic.Level;
+import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
@@ -7,10 +9,8 @@ import io.faro.testing.harness.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -27,6 +27,7 @@ final class SparkEnvironment implements AutoCloseable {
   private final Map<Integer, RemoteSpark> sparkByVersion = new HashMap<>();
 
   private SparkEnvironment() throws IOException, InterruptedException {
+    Logging.configure(Level.WARN);
     cluster =
         LocalCluster.start(
             LocalClusterSpec.builder(directory.getPath().resolve("cluster"))
@@ -70,11 +71,8 @@ final class SparkEnvironment implements AutoCloseable {
     for (int index = 0; index < cluster.getServers().size(); index++) {
       killServer(index);
       for (Path dataDirectory : cluster.getServers().get(index).getDataDirectories()) {
-        try (Stream<Path> paths = Files.walk(dataDirectory)) {
-          for (Path path : paths.skip(1).sorted(Comparator.reverseOrder()).toList()) {
-            Files.delete(path);
-          }
-        }
+        TemporaryDirectory.deleteRecursively(dataDirectory);
+        Files.createDirectory(dataDirectory);
       }
     }
     restartServers();

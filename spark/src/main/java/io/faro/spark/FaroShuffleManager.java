@@ -7,6 +7,8 @@ import io.faro.spark.driver.FaroDriver;
 import io.faro.spark.read.FaroShuffleReader;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.ReadRange;
+import io.faro.spark.shuffle.SerializerCache;
+import io.faro.spark.shuffle.TaskShuffle;
 import io.faro.spark.write.FaroShuffleWriter;
 import java.io.IOException;
 import org.apache.spark.ShuffleDependency;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class FaroShuffleManager extends SortShuffleManager {
   private final SparkConf conf;
   private final Configuration options;
+  private final SerializerCache serializers = new SerializerCache();
 
   // Spark constructs the manager before SparkEnv and the application id exist.
   private @Nullable FaroClient client;
@@ -65,8 +68,7 @@ public final class FaroShuffleManager extends SortShuffleManager {
   @Override
   public <K, V> ShuffleWriter<K, V> getWriter(
       ShuffleHandle handle, long mapId, TaskContext context, ShuffleWriteMetricsReporter metrics) {
-    return new FaroShuffleWriter<>(
-        getClient(), getChunkFormat(), (FaroShuffleHandle) handle, mapId, context, metrics);
+    return new FaroShuffleWriter<>(createTaskShuffle(handle, context), mapId, metrics);
   }
 
   @Override
@@ -79,8 +81,20 @@ public final class FaroShuffleManager extends SortShuffleManager {
       TaskContext context,
       ShuffleReadMetricsReporter metrics) {
     ReadRange range = new ReadRange(startMapIndex, endMapIndex, startPartition, endPartition);
-    return new FaroShuffleReader<>(
-        getClient(), getChunkFormat(), (FaroShuffleHandle) handle, range, context, metrics);
+    return new FaroShuffleReader<>(createTaskShuffle(handle, context), range, metrics);
+  }
+
+  private TaskShuffle createTaskShuffle(ShuffleHandle sparkHandle, TaskContext context) {
+    FaroShuffleHandle handle = (FaroShuffleHandle) sparkHandle;
+    return new TaskShuffle(
+        getClient(), getChunkFormat(), handle, serializers.getSerializer(handle), context);
+  }
+
+  /** Runs in every process. The driver deletes the data in {@link FaroShuffleDataIO}. */
+  @Override
+  public boolean unregisterShuffle(int shuffleId) {
+    serializers.removeShuffle(shuffleId);
+    return true;
   }
 
   @Override

@@ -89,9 +89,8 @@ public final class FaroDriver {
   public void deleteShuffle(int shuffleId) {
     Option<SparkContext> context = SparkContext$.MODULE$.getActive();
     if (context.isDefined() && context.get().taskScheduler() instanceof TaskSchedulerImpl tasks) {
-      long belowAttemptId = tasks.newTaskId();
-      lossRecovery.recordDeletion(shuffleId, belowAttemptId);
-      application.deleteShuffle(shuffleId, belowAttemptId);
+      lossRecovery.findShuffle(shuffleId).ifPresent(FaroShuffleHandle::clearRequiredDigests);
+      application.deleteShuffle(shuffleId, tasks.newTaskId());
     }
   }
 

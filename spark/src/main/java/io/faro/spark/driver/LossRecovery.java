@@ -10,9 +10,9 @@ import io.faro.spark.shuffle.MapLocations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
@@ -45,11 +45,8 @@ final class LossRecovery {
   private final FaroClient client;
   private final MapOutputTrackerMaster tracker;
 
-  /**
-   * For each shuffle, the id below which its attempts were deleted. The keys are weak because Spark
-   * removes a shuffle when its dependency is garbage collected.
-   */
-  private final Map<FaroShuffleHandle, Long> deletionMarks = new WeakHashMap<>();
+  /** Weak, because Spark removes a shuffle when its dependency is garbage collected. */
+  private final Set<FaroShuffleHandle> shuffles = Collections.newSetFromMap(new WeakHashMap<>());
 
   LossRecovery(FaroClient client, MapOutputTrackerMaster tracker) {
     this.client = client;
@@ -57,24 +54,11 @@ final class LossRecovery {
   }
 
   synchronized void addShuffle(FaroShuffleHandle handle) {
-    deletionMarks.put(handle, 0L);
+    shuffles.add(handle);
   }
 
-  synchronized void recordDeletion(int shuffleId, long belowAttemptId) {
-    findShuffle(shuffleId)
-        .ifPresent(
-            handle -> {
-              deletionMarks.put(handle, belowAttemptId);
-              handle.clearRequiredDigests();
-            });
-  }
-
-  private synchronized Optional<FaroShuffleHandle> findShuffle(int shuffleId) {
-    return deletionMarks.keySet().stream().filter(key -> key.shuffleId() == shuffleId).findAny();
-  }
-
-  private synchronized long getDeletionMark(FaroShuffleHandle handle) {
-    return deletionMarks.getOrDefault(handle, 0L);
+  synchronized Optional<FaroShuffleHandle> findShuffle(int shuffleId) {
+    return shuffles.stream().filter(handle -> handle.shuffleId() == shuffleId).findAny();
   }
 
   /** Does nothing if none of {@code reportedAttemptIds} is still registered. */
@@ -98,11 +82,7 @@ final class LossRecovery {
       return;
     }
 
-    long deletionMark = getDeletionMark(handle);
     Set<Long> lostAttemptIds = new HashSet<>(reportedAttemptIds);
-    Arrays.stream(statuses)
-        .filter(status -> status != null && status.mapId() < deletionMark)
-        .forEach(status -> lostAttemptIds.add(status.mapId()));
     searchLostAttempts(handle.getClientHandle(), statuses, lostAttemptIds);
     int[] mapIndexes = findMapIndexes(statuses, lostAttemptIds);
     LOG.warn(
@@ -110,10 +90,9 @@ final class LossRecovery {
         shuffleId,
         mapIndexes.length,
         statuses.length);
-    for (int mapIndex : mapIndexes) {
-      MapStatus status = statuses[mapIndex];
-      if (!sparkRetriesReducers && status.mapId() >= deletionMark) {
-        handle.requireDigest(mapIndex, MapLocations.getDigest(status.location()));
+    if (!sparkRetriesReducers) {
+      for (int mapIndex : mapIndexes) {
+        handle.requireDigest(mapIndex, MapLocations.getDigest(statuses[mapIndex].location()));
       }
     }
     for (int mapIndex : mapIndexes) {

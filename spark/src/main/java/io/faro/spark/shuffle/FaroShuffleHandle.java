@@ -13,8 +13,11 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
 
   private final byte[] encodedClientHandle;
 
-  /** By map index: the digest of a lost attempt, which its replacement must reproduce. */
-  private final Map<Integer, String> requiredDigests = new ConcurrentHashMap<>();
+  /**
+   * By map index: the digest of a lost attempt, which its replacement must reproduce. Null until a
+   * loss, because every task deserializes it.
+   */
+  private volatile @Nullable Map<Integer, String> requiredDigests;
 
   @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
   public FaroShuffleHandle(ShuffleHandle clientHandle, ShuffleDependency<?, ?, ?> dependency) {
@@ -28,15 +31,18 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
   }
 
   /** On the driver: makes later stage attempts fail if the map produces another digest. */
-  public void requireDigest(int mapIndex, String digest) {
+  public synchronized void requireDigest(int mapIndex, String digest) {
+    if (requiredDigests == null) {
+      requiredDigests = new ConcurrentHashMap<>();
+    }
     requiredDigests.put(mapIndex, digest);
   }
 
-  public void clearRequiredDigests() {
-    requiredDigests.clear();
+  public synchronized void clearRequiredDigests() {
+    requiredDigests = null;
   }
 
-  public @Nullable String getRequiredDigest(int mapIndex) {
-    return requiredDigests.get(mapIndex);
+  public synchronized @Nullable String getRequiredDigest(int mapIndex) {
+    return requiredDigests == null ? null : requiredDigests.get(mapIndex);
   }
 }

@@ -1,19 +1,19 @@
 package io.faro.spark.write;
 
 import io.faro.client.BlockingWriter;
-import io.faro.client.FaroClient;
 import io.faro.client.MapCommit;
 import io.faro.core.Hashing;
 import io.faro.spark.codec.ChunkEncoder;
-import io.faro.spark.codec.ChunkFormat;
 import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.MapStatus;
+import org.apache.spark.serializer.Serializer;
 import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
 import org.apache.spark.shuffle.ShuffleWriter;
 import org.apache.spark.util.TaskCompletionListener;
@@ -32,6 +32,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   private final FaroShuffleHandle handle;
   private final ShuffleDependency<Object, Object, Object> dependency;
   private final Partitioner partitioner;
+  private final Serializer serializer;
   private final long mapId;
   private final TaskContext context;
   private final ShuffleWriteMetricsReporter metrics;
@@ -42,18 +43,13 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   private long[] partitionLengths = new long[0];
   private @Nullable MapStatus status;
 
-  public FaroShuffleWriter(
-      FaroClient client,
-      ChunkFormat format,
-      FaroShuffleHandle handle,
-      long mapId,
-      TaskContext context,
-      ShuffleWriteMetricsReporter metrics) {
-    this.handle = handle;
+  public FaroShuffleWriter(TaskShuffle shuffle, long mapId, ShuffleWriteMetricsReporter metrics) {
+    this.handle = shuffle.handle();
     this.dependency = handle.dependency();
     this.partitioner = dependency.partitioner();
+    this.serializer = shuffle.serializer();
     this.mapId = mapId;
-    this.context = context;
+    this.context = shuffle.context();
     this.metrics = metrics;
     int partitionCount = partitioner.numPartitions();
     this.rowChecksums = SparkVersions.getRowChecksums(dependency);
@@ -61,14 +57,15 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     this.recordWriter =
         new RecordWriter(
             context.taskMemoryManager(),
-            dependency.serializer(),
-            new ChunkEncoder(format, this::writeChunk),
+            serializer,
+            new ChunkEncoder(shuffle.format(), this::writeChunk),
             metrics,
             partitionCount,
             (int) Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, MAX_BUFFER_BYTES));
     this.clientWriter =
         new BlockingWriter(
-            client.newWriter(handle.getClientHandle(), mapId), context::killTaskIfInterrupted);
+            shuffle.client().newWriter(handle.getClientHandle(), mapId),
+            context::killTaskIfInterrupted);
     // Spark does not call stop after an Error.
     context.addTaskCompletionListener((TaskCompletionListener) ignored -> releaseMemory());
   }
@@ -82,8 +79,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     }
     if (dependency.mapSideCombine()) {
       records =
-          SparkVersions.createSorter(
-                  context, dependency.aggregator(), Option.empty(), dependency.serializer())
+          SparkVersions.createSorter(context, dependency.aggregator(), Option.empty(), serializer)
               .insertAllAndUpdateMetrics(records);
     }
     while (records.hasNext()) {

@@ -3,7 +3,7 @@ package io.faro.testing.spark;
 import java.io.Serializable;
 import org.jspecify.annotations.Nullable;
 
-/** The Java-serialized messages on the standard input and output of a {@link SparkDriver}. */
+/** The Java-serialized messages between a {@link SparkDriver} and its process. */
 public final class DriverProtocol {
   private DriverProtocol() {}
 

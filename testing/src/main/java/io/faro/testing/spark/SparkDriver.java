@@ -1,11 +1,17 @@
 package io.faro.testing.spark;
 
+import io.faro.testing.harness.TemporaryDirectory;
 import io.faro.testing.spark.DriverProtocol.Request;
 import io.faro.testing.spark.DriverProtocol.Response;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -24,6 +30,7 @@ import java.util.stream.Stream;
 public final class SparkDriver implements AutoCloseable {
   private static final int STOP_TIMEOUT_SECONDS = 30;
 
+  private final TemporaryDirectory socketDirectory = new TemporaryDirectory();
   private final Process process;
   private final Path logFile;
   private final ObjectOutputStream requests;
@@ -36,16 +43,25 @@ public final class SparkDriver implements AutoCloseable {
   public SparkDriver(SparkSetup setup, Path directory) throws IOException {
     Path workingDirectory = Files.createDirectories(directory).toAbsolutePath();
     logFile = workingDirectory.resolve("driver.log");
+    // The standard output cannot carry the responses, because the JVM and its agents write to it.
+    Path socketFile = socketDirectory.getPath().resolve("responses");
+    ServerSocketChannel listener =
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+            .bind(UnixDomainSocketAddress.of(socketFile));
     process =
         setup
-            .createProcessBuilder(workingDirectory, "io.faro.jobs.DriverMain")
-            .redirectError(logFile.toFile())
+            .createProcessBuilder(
+                workingDirectory, "io.faro.jobs.DriverMain", socketFile.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(logFile.toFile())
             .start();
     requests = new ObjectOutputStream(process.getOutputStream());
     send(setup.createProperties(workingDirectory));
-    Thread receiver = new Thread(this::receiveResponses, "spark-driver-responses");
+    Thread receiver = new Thread(() -> receiveResponses(listener), "spark-driver-responses");
     receiver.setDaemon(true);
     receiver.start();
+    // The interrupt closes the channel on which the receiver waits.
+    process.onExit().thenRun(receiver::interrupt);
   }
 
   public Path getLogFile() {
@@ -85,8 +101,11 @@ public final class SparkDriver implements AutoCloseable {
     requests.flush();
   }
 
-  private void receiveResponses() {
-    try (ObjectInputStream responses = new ObjectInputStream(process.getInputStream())) {
+  private void receiveResponses(ServerSocketChannel listener) {
+    try (listener;
+        ObjectInputStream responses =
+            new ObjectInputStream(
+                new BufferedInputStream(Channels.newInputStream(listener.accept())))) {
       while (true) {
         Response response = (Response) responses.readObject();
         CompletableFuture<Serializable> result = pendingResults.remove(response.id());
@@ -120,5 +139,6 @@ public final class SparkDriver implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     processes.forEach(ProcessHandle::destroyForcibly);
+    socketDirectory.close();
   }
 }

@@ -47,7 +47,7 @@ public final class SparkSetup {
     setProperty("spark.master", master);
     setProperty("spark.app.name", "faro-jobs");
     setProperty("spark.ui.enabled", "false");
-    setProperty("spark.executor.extraJavaOptions", LOGGING_OPTION);
+    addExecutorJvmOptions(List.of(LOGGING_OPTION));
     addClassPath(getProjectDirectory().resolve("spark-jobs/target/faro-spark-jobs.jar"));
     addClassPathOf(SparkSetup.class);
     addClassPathOf(Hashing.class);
@@ -100,6 +100,14 @@ public final class SparkSetup {
     return this;
   }
 
+  public SparkSetup addExecutorJvmOptions(List<String> options) {
+    properties.merge(
+        "spark.executor.extraJavaOptions",
+        String.join(" ", options),
+        (old, added) -> old + " " + added);
+    return this;
+  }
+
   public SparkSetup setProperty(String key, String value) {
     properties.setProperty(key, value);
     return this;
@@ -131,9 +139,6 @@ public final class SparkSetup {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     OPENED_PACKAGES.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
-    // The standard output carries the protocol, so the JVM must not write to it.
-    command.addAll(
-        List.of("-XX:+DisplayVMOutputToStderr", "-Xlog:disable", "-Xlog:all=warning:stderr"));
     command.add("-Djava.io.tmpdir=" + directory);
     command.add("-Dio.netty.tryReflectionSetAccessible=true");
     command.add(LOGGING_OPTION);
