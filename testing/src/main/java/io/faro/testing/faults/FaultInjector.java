@@ -39,6 +39,7 @@ final class FaultInjector {
   private final Random seeds;
   private final int maxFaultMillis;
   private Random random = new Random(0);
+  private long lastDamageMillis;
 
   FaultInjector(
       LocalCluster cluster,
@@ -62,12 +63,15 @@ final class FaultInjector {
     LocalNode server = drawElement(cluster.getServers());
     long startMillis = System.currentTimeMillis();
     LOG.info("Injecting {} with target {} at {}", kind, server, startMillis);
+    lastDamageMillis = startMillis;
     try {
       applyFault(kind, server);
       control.waitUntilRecovered();
     } finally {
       Event.Interval time = new Event.Interval(startMillis, System.currentTimeMillis());
-      history.accept(new Event.Fault(kind.toString(), server.getName(), time, kind.getImpact()));
+      history.accept(
+          new Event.Fault(
+              kind.toString(), server.getName(), time, kind.getImpact(), lastDamageMillis));
     }
   }
 
@@ -141,7 +145,7 @@ final class FaultInjector {
   }
 
   private void erase(List<LocalNode> servers) throws Exception {
-    control.stopNodes(servers, drawStop());
+    stopForDamage(servers, drawStop());
     for (LocalNode server : servers) {
       DataFiles.erase(server);
     }
@@ -154,13 +158,13 @@ final class FaultInjector {
     DataFiles.createBackup(server);
     server.release();
     control.waitUntilRecovered();
-    control.stopNodes(List.of(server), drawStop());
+    stopForDamage(List.of(server), drawStop());
     DataFiles.restoreBackup(server);
     server.release();
   }
 
   private void eraseTwoServers(LocalNode first) throws Exception {
-    control.stopNodes(List.of(first), Stop.KILL);
+    stopForDamage(List.of(first), Stop.KILL);
     DataFiles.erase(first);
     control.waitUntilRepairedWithout(first);
     erase(List.of(drawOtherElement(cluster.getServers(), first)));
@@ -168,7 +172,7 @@ final class FaultInjector {
   }
 
   private void flipBits(List<LocalNode> servers) throws Exception {
-    control.stopNodes(servers, Stop.PLANNED);
+    stopForDamage(servers, Stop.PLANNED);
     for (LocalNode server : servers) {
       DataFiles.flipBits(server, random);
       server.release();
@@ -187,7 +191,7 @@ final class FaultInjector {
     control.clearFaults(server);
     if (type != DiskFault.Type.FULL) {
       // A failed disk returns to service with the server's next start.
-      control.stopNodes(List.of(server), Stop.KILL);
+      stopForDamage(List.of(server), Stop.KILL);
       server.release();
     }
   }
@@ -250,6 +254,12 @@ final class FaultInjector {
           }
           return status.getState() == UpgradeState.UPGRADE_STATE_COMPLETED;
         });
+  }
+
+  /** Stops servers whose data is damaged. Jobs that start afterwards must lose nothing. */
+  private void stopForDamage(List<LocalNode> servers, Stop stop) throws Exception {
+    control.stopNodes(servers, stop);
+    lastDamageMillis = System.currentTimeMillis();
   }
 
   private Stop drawStop() {

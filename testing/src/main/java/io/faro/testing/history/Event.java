@@ -84,8 +84,18 @@ public sealed interface Event {
    */
   record JobEnd(String job, long timeMillis, @Nullable Failure failure) implements JobEvent {}
 
-  /** An injected fault or planned operation, from its start until the cluster had recovered. */
-  record Fault(String kind, String target, Interval time, Impact impact) implements Event {}
+  /**
+   * An injected fault or planned operation, from its start until the cluster had recovered.
+   *
+   * @param lastDamageMillis the fault destroys no data of a job that starts after this time
+   */
+  record Fault(String kind, String target, Interval time, Impact impact, long lastDamageMillis)
+      implements Event {
+    /** Creates a fault that may destroy data until its end. */
+    public Fault(String kind, String target, Interval time, Impact impact) {
+      this(kind, target, time, impact, time.endMillis());
+    }
+  }
 
   enum Operation {
     WRITE,

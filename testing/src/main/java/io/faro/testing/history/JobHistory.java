@@ -53,6 +53,7 @@ record JobHistory(JobStart start, List<JobEvent> events, List<Fault> faults) {
   List<Fault> findLossCauses(long endMillis) {
     return findFaults(getTimeSinceStart(endMillis)).stream()
         .filter(fault -> fault.impact().allowsLoss(getDurability()))
+        .filter(fault -> fault.lastDamageMillis() >= start.timeMillis())
         .toList();
   }
 

@@ -120,6 +120,8 @@ class HistoryCheckerTest {
     assertThat(check(oneCopy, read)).containsExactly(SAVED_DATA_SURVIVES);
     assertThat(check(DISK, oneCopy, read)).isEmpty();
     assertThat(check(newFault(Impact.ALL_COPIES_ERASED, IDLE_TIME), read)).isEmpty();
+    Fault recovering = new Fault("fault", "", new Interval(0, 400), Impact.ALL_COPIES_ERASED, 99);
+    assertThat(check(recovering, read)).containsExactly(SAVED_DATA_SURVIVES);
     for (Interval time : List.of(new Interval(0, 99), new Interval(601, 700))) {
       assertThat(check(newFault(Impact.ALL_COPIES_ERASED, time), read))
           .containsExactly(SAVED_DATA_SURVIVES);
