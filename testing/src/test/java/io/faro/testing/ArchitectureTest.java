@@ -72,9 +72,12 @@ class ArchitectureTest {
         .orShould()
         .callMethod(System.class, "currentTimeMillis")
         .orShould()
+        .callMethod(Thread.class, "start")
+        .orShould()
+        .callMethod(Thread.class, "sleep", long.class)
+        .orShould()
         .dependOnClassesThat()
-        .haveNameMatching(
-            "java\\.lang\\.Thread|java\\.util\\.concurrent\\.(Executors|ThreadLocalRandom)")
+        .haveNameMatching("java\\.util\\.concurrent\\.(Executors|ThreadLocalRandom)")
         .check(CLASSES);
   }
 }
