@@ -13,10 +13,13 @@ import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Stops the nodes of a local cluster in several ways, and waits for its states. */
 final class ClusterControl {
@@ -65,6 +68,17 @@ final class ClusterControl {
 
   void clearFaults(LocalNode server) throws IOException {
     ServerFaults.NONE.store(server.getConfigurationFile());
+  }
+
+  /** Returns the servers in the upgrade domain of {@code server}, itself included. */
+  List<LocalNode> listServersOfDomain(LocalNode server) {
+    Map<String, Integer> domainsByName =
+        cluster.getAdminClient().getStatus().getServersList().stream()
+            .collect(Collectors.toMap(ServerStatus::getName, ServerStatus::getDomain));
+    Integer domain = domainsByName.get(server.getName());
+    return cluster.getServers().stream()
+        .filter(other -> Objects.equals(domainsByName.get(other.getName()), domain))
+        .toList();
   }
 
   LocalNode getLeader() {

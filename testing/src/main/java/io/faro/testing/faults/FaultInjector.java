@@ -76,13 +76,13 @@ final class FaultInjector {
   }
 
   private void applyFault(FaultKind kind, LocalNode server) throws Exception {
-    List<LocalNode> target = List.of(server);
+    List<LocalNode> domain = control.listServersOfDomain(server);
     List<FaultyNetwork> clients = load.getClientNetworks();
     switch (kind) {
-      case KILL -> restart(target, Stop.KILL);
-      case POWER_LOSS -> restart(target, Stop.POWER_LOSS);
+      case KILL -> restart(domain, Stop.KILL);
+      case POWER_LOSS -> restart(domain, Stop.POWER_LOSS);
       case PAUSE -> pause(server);
-      case RESTART -> restart(target, Stop.PLANNED);
+      case RESTART -> restart(domain, Stop.PLANNED);
       case PARTITION -> partition(server, NetworkFault.Type.BLOCK_BOTH, List.of());
       case PARTITION_OUTBOUND -> partition(server, NetworkFault.Type.BLOCK_SENT, List.of());
       case PARTITION_INBOUND -> partition(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
@@ -93,10 +93,10 @@ final class FaultInjector {
       case LOST_ACKNOWLEDGEMENTS ->
           disturbClients(clients, server, NetworkFault.Type.LOSE_RESPONSES);
       case NETWORK_BIT_FLIPS -> disturbClients(clients, server, NetworkFault.Type.FLIP_BITS);
-      case ERASED_DISKS -> erase(target);
+      case ERASED_DISKS -> erase(domain);
       case ROLLED_BACK_DISKS -> rollBackServer(server);
       case SECOND_ERASURE -> eraseTwoServers(server);
-      case DISK_BIT_FLIPS -> flipBits(target);
+      case DISK_BIT_FLIPS -> flipBits(domain);
       case FULL_DISK -> disturbDisks(server, DiskFault.Type.FULL, maxFaultMillis);
       case FAILED_DISK -> disturbDisks(server, DiskFault.Type.FAILED, maxFaultMillis);
       case HUNG_DISK -> disturbDisks(server, DiskFault.Type.HUNG, 2 * maxFaultMillis);

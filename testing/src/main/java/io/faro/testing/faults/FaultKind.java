@@ -11,7 +11,11 @@ import static io.faro.testing.history.Impact.OUTAGE;
 import io.faro.testing.history.Impact;
 import java.util.Locale;
 
-/** The faults that {@link FaultInjector} injects. Unless stated, they affect one server. */
+/**
+ * The faults that {@link FaultInjector} injects. Kills, power losses, restarts, erased disks and
+ * disk bit flips affect one upgrade domain, which is one server in a cluster of up to 20. The
+ * others affect one server, unless stated.
+ */
 enum FaultKind {
   KILL(MASKED),
   /** A kill that also loses the unsynced writes. */
