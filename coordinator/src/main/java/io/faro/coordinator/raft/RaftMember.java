@@ -228,9 +228,10 @@ final class RaftMember implements AutoCloseable {
     RaftConfigKeys.Rpc.setType(properties, new RaftRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
 
-    // Two election rounds fit into the 5 s failover target.
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(1_000));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(2_000));
+    // A follower notices silence after up to twice the election timeout. That and a second
+    // election round fit into the 5 s failover target.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(700));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(1_400));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toMillis(150));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toMillis(300));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, toMillis(250));
