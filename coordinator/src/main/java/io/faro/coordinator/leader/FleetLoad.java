@@ -10,6 +10,7 @@ import io.faro.transport.proto.ServerPhase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A summary of the last heartbeats.
@@ -21,6 +22,7 @@ import java.util.List;
 record FleetLoad(
     long mapVersion, ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
   private static final int NOT_SERVING = 255;
+  private static final int FULL = 254;
 
   /** An active server that has not yet sent this leader a heartbeat. */
   private static final int UNKNOWN = 64;
@@ -28,7 +30,9 @@ record FleetLoad(
   /** Disk use below this fraction does not affect placement. */
   private static final double DISK_USE_THRESHOLD = 0.5;
 
-  static FleetLoad compute(ClusterState state, Membership membership) {
+  /** Servers of the next wave count as full, so that few new groups add to what they must flush. */
+  static FleetLoad compute(
+      ClusterState state, Membership membership, Set<Integer> nextWaveServerIds) {
     List<ServerRecord> servingServers = new ArrayList<>();
     byte[] loads = new byte[state.getCluster().getNextServerId()];
     Arrays.fill(loads, (byte) NOT_SERVING);
@@ -51,8 +55,12 @@ record FleetLoad(
       }
     }
     for (ServerRecord server : servingServers) {
-      loads[Membership.getId(server)] =
-          (byte) computeLoad(membership.getActivity(server), maxPushRate);
+      int serverId = Membership.getId(server);
+      loads[serverId] =
+          (byte)
+              (nextWaveServerIds.contains(serverId)
+                  ? FULL
+                  : computeLoad(membership.getActivity(server), maxPushRate));
     }
     return new FleetLoad(
         state.getCluster().getMapVersion(),
@@ -79,7 +87,7 @@ record FleetLoad(
     long storedBytes = getStoredBytes(load);
     double diskUse = (double) storedBytes / Math.max(1, storedBytes + getFreeBytes(load));
     double diskPressure = (diskUse - DISK_USE_THRESHOLD) / (1 - DISK_USE_THRESHOLD);
-    return (int) ((NOT_SERVING - 1) * Math.min(1, Math.max(0, Math.max(traffic, diskPressure))));
+    return (int) (FULL * Math.min(1, Math.max(0, Math.max(traffic, diskPressure))));
   }
 
   private static long getStoredBytes(ServerLoad load) {

@@ -74,7 +74,7 @@ final class Leader {
     upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
-    fleetLoad = FleetLoad.compute(state, membership);
+    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
   }
 
   /** Runs {@code operation}, and releases its result or failure once its changes are committed. */
@@ -92,7 +92,7 @@ final class Leader {
 
   void tick() {
     membership.tick();
-    fleetLoad = FleetLoad.compute(state, membership);
+    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
     applications.tick(fleetLoad);
     groupAdministration.tick();
     advance();
@@ -171,7 +171,7 @@ final class Leader {
 
   private RenewLeaseResponse describeLease(long knownMapVersion) {
     if (fleetLoad.mapVersion() != state.getCluster().getMapVersion()) {
-      fleetLoad = FleetLoad.compute(state, membership);
+      fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
     }
     return RenewLeaseResponse.newBuilder()
         .setMemberList(membership.getMapUpdate(knownMapVersion))

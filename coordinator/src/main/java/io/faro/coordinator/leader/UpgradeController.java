@@ -13,13 +13,16 @@ import io.faro.transport.proto.UpgradeStep;
 import io.faro.transport.proto.UpgradeStepOrBuilder;
 import io.faro.transport.proto.UpgradeWave;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,12 @@ final class UpgradeController {
    */
   private static final int WAVE_SPACING_FACTOR = 2;
 
+  /** At peak load, a disk's spare bandwidth needs about this long to clear the dirty bytes. */
+  private static final long FLUSH_AHEAD_MILLIS = 60_000;
+
+  /** Flushing ahead writes smaller runs, so it is limited to a fifth of the domains. */
+  private static final int MAX_FLUSH_AHEAD_WAVES = 4;
+
   private final LeaderClock clock;
   private final StateWriter writer;
   private final ClusterState state;
@@ -47,6 +56,7 @@ final class UpgradeController {
   private final Applications applications;
   private final CoordinatorUpgrader coordinatorUpgrader;
   private Set<Integer> flushAheadServerIds = Set.of();
+  private Set<Integer> nextWaveServerIds = Set.of();
   private String waitingReason = "";
   private long lastWaveEndMillis;
   private long lastProgressMillis;
@@ -96,25 +106,17 @@ final class UpgradeController {
     return flushAheadServerIds.contains(serverId);
   }
 
+  Set<Integer> getNextWaveServerIds() {
+    return nextWaveServerIds;
+  }
+
   UpgradeStatus describeUpgrade() {
-    UpgradeStatus status = state.getUpgrade().getStatus();
-    Map<Integer, Integer> pendingCountsByDomain = new TreeMap<>();
-    for (UpgradeStep step : status.getStepsList()) {
-      ServerRecord server = state.findServer(step.getServerId());
-      if (step.getState() == StepState.STEP_STATE_PENDING
-          && server != null
-          && !server.getDead()
-          && !isAtTargetVersion(step, server)) {
-        pendingCountsByDomain.merge(server.getMember().getDomain(), 1, Integer::sum);
-      }
-    }
-    int pendingWaveCount =
-        pendingCountsByDomain.values().stream()
-            .mapToInt(count -> (count - 1) / status.getWaveSize() + 1)
-            .sum();
-    return status.toBuilder()
+    UpgradeDraft draft = new UpgradeDraft(state.getUpgrade());
+    int plannedWaveCount = draft.getStatus().getWavesCount() + planWaves(draft).size();
+    return draft
+        .getStatus()
         .setWaitingReason(waitingReason)
-        .setPlannedWaveCount(status.getWavesCount() + pendingWaveCount)
+        .setPlannedWaveCount(plannedWaveCount)
         .build();
   }
 
@@ -176,8 +178,9 @@ final class UpgradeController {
         step.setState(StepState.STEP_STATE_DONE);
       }
     }
-    List<UpgradeStep.Builder> wave = selectWave(draft);
-    if (!wave.isEmpty()) {
+    List<List<UpgradeStep.Builder>> waves = planWaves(draft);
+    if (!waves.isEmpty()) {
+      List<UpgradeStep.Builder> wave = waves.get(0);
       if (!draft.pauseAtWaveLimit()) {
         findWaveObstacle(draft, wave)
             .or(() -> tryStartWave(draft, wave))
@@ -206,28 +209,26 @@ final class UpgradeController {
         && step.getTargetVersion().equals(server.getRegistration().getVersion());
   }
 
-  /** Returns the pending steps of the next wave: of one domain, and retried steps before others. */
-  private List<UpgradeStep.Builder> selectWave(UpgradeDraft draft) {
-    List<UpgradeStep.Builder> eligible =
-        draft.listServerSteps(StepState.STEP_STATE_PENDING).stream()
-            .filter(this::isEligible)
-            .toList();
-    Optional<UpgradeStep.Builder> first =
-        eligible.stream()
-            .filter(UpgradeStep.Builder::getRetry)
-            .findFirst()
-            .or(() -> eligible.stream().findFirst());
-    if (first.isEmpty()) {
-      return List.of();
+  /** Returns the remaining waves in order. Each is of one domain, and retried steps are first. */
+  private List<List<UpgradeStep.Builder>> planWaves(UpgradeDraft draft) {
+    List<List<UpgradeStep.Builder>> waves = new ArrayList<>();
+    List<UpgradeStep.Builder> pending = draft.listServerSteps(StepState.STEP_STATE_PENDING);
+    for (boolean retry : List.of(true, false)) {
+      Map<Integer, List<UpgradeStep.Builder>> lastWavesByDomain = new HashMap<>();
+      for (UpgradeStep.Builder step : pending) {
+        if (step.getRetry() == retry && isEligible(step)) {
+          int domain = getServer(step).getMember().getDomain();
+          List<UpgradeStep.Builder> wave = lastWavesByDomain.get(domain);
+          if (wave == null || wave.size() == draft.getStatus().getWaveSize()) {
+            wave = new ArrayList<>();
+            lastWavesByDomain.put(domain, wave);
+            waves.add(wave);
+          }
+          wave.add(step);
+        }
+      }
     }
-    int domain = getServer(first.get()).getMember().getDomain();
-    return eligible.stream()
-        .filter(
-            step ->
-                step.getRetry() == first.get().getRetry()
-                    && getServer(step).getMember().getDomain() == domain)
-        .limit(draft.getStatus().getWaveSize())
-        .toList();
+    return waves;
   }
 
   private boolean isEligible(UpgradeStepOrBuilder step) {
@@ -244,13 +245,8 @@ final class UpgradeController {
   }
 
   private Optional<String> findWaveObstacle(UpgradeDraft draft, List<UpgradeStep.Builder> wave) {
-    UpgradeStatus.Builder status = draft.getStatus();
-    if (status.getWavesCount() > 0 && applications.hasDiskDurability()) {
-      UpgradeWave lastWave = status.getWaves(status.getWavesCount() - 1);
-      long durationMillis =
-          Math.min(
-              draft.getRestartTimeoutMillis(),
-              lastWave.getEndEpochMillis() - lastWave.getStartEpochMillis());
+    if (applications.hasDiskDurability()) {
+      long durationMillis = Math.min(draft.getRestartTimeoutMillis(), draft.getLastWaveMillis());
       long remainingMillis =
           lastWaveEndMillis + WAVE_SPACING_FACTOR * durationMillis - clock.getMillis();
       if (remainingMillis > 0) {
@@ -311,15 +307,27 @@ final class UpgradeController {
         : registration.getIncarnation();
   }
 
+  /** Selects the waves that start within the flush-ahead time, at the pace of the last wave. */
   private void updateFlushAhead(UpgradeDraft draft) {
-    Set<Integer> serverIds = new TreeSet<>();
-    if (draft.isRunning() && !draft.isAtWaveLimit()) {
-      selectWave(draft).forEach(step -> serverIds.add(step.getServerId()));
-    }
+    long waveCount =
+        Math.min(
+            MAX_FLUSH_AHEAD_WAVES, 1 + FLUSH_AHEAD_MILLIS / Math.max(1, draft.getLastWaveMillis()));
+    List<List<UpgradeStep.Builder>> waves =
+        planWaves(draft).stream().limit(Math.min(waveCount, draft.getAllowedWaveCount())).toList();
+    Set<Integer> serverIds = collectServerIds(waves.stream());
+    nextWaveServerIds = collectServerIds(waves.stream().limit(1));
     if (!serverIds.equals(flushAheadServerIds)) {
+      membership.requestHeartbeats(
+          serverIds.stream().filter(serverId -> !shouldFlushAhead(serverId)).toList());
       flushAheadServerIds = serverIds;
-      membership.requestHeartbeats(serverIds);
     }
+  }
+
+  private static Set<Integer> collectServerIds(Stream<List<UpgradeStep.Builder>> waves) {
+    return waves
+        .flatMap(List::stream)
+        .map(UpgradeStep.Builder::getServerId)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private ServerRecord getServer(UpgradeStepOrBuilder step) {

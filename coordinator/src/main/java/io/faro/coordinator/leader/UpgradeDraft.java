@@ -65,13 +65,27 @@ final class UpgradeDraft {
     }
   }
 
-  boolean isAtWaveLimit() {
-    return original.getWaveLimit() != 0 && status.getWavesCount() >= original.getWaveLimit();
+  /** Returns how many more waves may start before the upgrade pauses. */
+  int getAllowedWaveCount() {
+    if (!isRunning()) {
+      return 0;
+    }
+    return original.getWaveLimit() == 0
+        ? Integer.MAX_VALUE
+        : original.getWaveLimit() - status.getWavesCount();
+  }
+
+  /** Returns the duration of the last finished wave, or 0. */
+  long getLastWaveMillis() {
+    return status.getWavesList().stream()
+        .filter(wave -> wave.getEndEpochMillis() != 0)
+        .mapToLong(wave -> wave.getEndEpochMillis() - wave.getStartEpochMillis())
+        .reduce(0, (earlier, later) -> later);
   }
 
   /** Pauses the upgrade if it has run its {@code max_waves}, and returns whether it did. */
   boolean pauseAtWaveLimit() {
-    boolean reached = isAtWaveLimit();
+    boolean reached = getAllowedWaveCount() == 0;
     if (reached) {
       status
           .setState(UpgradeState.UPGRADE_STATE_PAUSED)

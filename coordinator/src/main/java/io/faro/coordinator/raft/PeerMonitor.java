@@ -15,9 +15,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Polls the other coordinators. One loop calls {@link #poll}; any thread reads the results. */
 final class PeerMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerMonitor.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final Platform platform;
@@ -45,6 +48,7 @@ final class PeerMonitor {
                 PeerStateRequest.newBuilder().setRequesterAddress(ownAddress).build())
             .whenComplete(
                 (answer, failure) -> {
+                  boolean wasReachable = observation.findCurrentAnswer().isPresent();
                   if (failure != null) {
                     observation.recordFailure(
                         RpcException.from(failure).getError().getMessage(), platform.getNanoTime());
@@ -53,6 +57,12 @@ final class PeerMonitor {
                         "its advertised-address is " + answer.getAddress(), platform.getNanoTime());
                   } else {
                     observation.recordAnswer(answer, platform.getNanoTime());
+                  }
+                  if (wasReachable != observation.findCurrentAnswer().isPresent()) {
+                    LOG.info(
+                        "Coordinator {} is {}",
+                        address,
+                        wasReachable ? "unreachable: " + observation.getFailure() : "reachable");
                   }
                   addressesInFlight.remove(address);
                 });

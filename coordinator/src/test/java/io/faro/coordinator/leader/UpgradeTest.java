@@ -12,6 +12,7 @@ import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
@@ -62,6 +63,24 @@ class UpgradeTest {
     assertThat(cluster.maxDrainedDomainCount).isEqualTo(1);
     assertThat(cluster.group.restarts)
         .containsExactly("c2:1 as follower", "c3:1 as follower", "c1:1 as follower");
+  }
+
+  @Test
+  void slowWavesFlushAheadLessAndNewGroupsAvoidTheNextWave() {
+    cluster = new FakeCluster(7);
+    cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(90));
+    long applicationId =
+        cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
+    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runSeconds(5);
+    assertThat(listFlushingServers()).containsExactly("s2", "s3", "s4", "s5");
+
+    cluster.runSeconds(90);
+    assertThat(listFlushingServers()).containsExactly("s3");
+    RenewLeaseRequest renewal =
+        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
+    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
+        .containsExactly(255, 0, 255, 254, 0, 0, 0, 0);
   }
 
   @Test
@@ -228,6 +247,13 @@ class UpgradeTest {
   private UpgradeStatus runUpgrade(StartUpgradeRequest.Builder request) {
     runCommand(commands -> commands.startUpgrade(request.build()));
     return waitWhileRunning();
+  }
+
+  private List<String> listFlushingServers() {
+    return cluster.servers.stream()
+        .filter(server -> server.running && server.lastResponse.getFlushAhead())
+        .map(server -> server.name)
+        .toList();
   }
 
   private UpgradeStatus resumeUpgrade() {
