@@ -3,6 +3,7 @@ package io.faro.testing.bench;
 import io.faro.core.Hashing;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.FleetSampler;
+import io.faro.testing.harness.Parallel;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobRecord;
@@ -13,6 +14,7 @@ import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -20,13 +22,22 @@ import java.util.function.ToDoubleFunction;
 
 /** Brings each server's buffer to a given dirty fraction, with jobs that are read later. */
 final class BufferFiller {
-  /** One job adds this share of a buffer to each of two servers. */
-  private static final double JOB_FRACTION = 0.02;
+  /** The highest target. Above it, a push would wait for a flush while other buffers drain. */
+  static final double MAX_DIRTY_FRACTION = 0.97;
+
+  /** A flush frees 1/16 of a buffer at once, so no server stays closer to its target. */
+  private static final double MAX_DEFICIT = 0.07;
+
+  private static final double MAX_MEAN_DEFICIT = 0.03;
+  private static final double MIN_JOB_FRACTION = 0.005;
+
+  /** A larger job would make its group hot, and move to other servers. */
+  private static final double MAX_JOB_FRACTION = 0.06;
 
   private static final int JOB_PARTITION_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private record Deficit(ServerStatus server, double fraction) {}
+  private record Buffer(ServerStatus server, double dirtyFraction, double deficit) {}
 
   private final BenchCluster cluster;
   private final FaroEngine engine;
@@ -40,11 +51,26 @@ final class BufferFiller {
     this.seed = seed;
   }
 
-  /** Writes until each server is within 4% of a buffer of its {@code targetFraction}. */
+  /** Writes until the servers are at their {@code targetFraction}, as far as flushes allow. */
   void fillBuffers(ToDoubleFunction<ServerStatus> targetFraction)
       throws InterruptedException, TimeoutException {
     List<ServerStatus> servers = cluster.getStatus().getServersList();
-    Polling.waitUntil("full buffers", TIMEOUT, () -> !writeRound(servers, targetFraction));
+    Polling.waitUntil(
+        "full buffers",
+        TIMEOUT,
+        () -> {
+          List<Buffer> buffers =
+              Parallel.mapAll(servers, server -> measureBuffer(server, targetFraction));
+          DoubleSummaryStatistics deficits =
+              buffers.stream()
+                  .mapToDouble(buffer -> Math.max(0, buffer.deficit()))
+                  .summaryStatistics();
+          if (deficits.getMax() <= MAX_DEFICIT && deficits.getAverage() <= MAX_MEAN_DEFICIT) {
+            return true;
+          }
+          writeRound(new ArrayList<>(buffers));
+          return false;
+        });
   }
 
   /** Reads and checks everything that it wrote. */
@@ -53,34 +79,39 @@ final class BufferFiller {
     return reads.stream().map(CompletableFuture::join).toList();
   }
 
-  /** Writes one job to each pair of servers that are below their target. False if none is. */
-  private boolean writeRound(
-      List<ServerStatus> servers, ToDoubleFunction<ServerStatus> targetFraction) {
-    List<Deficit> deficits = new ArrayList<>();
-    for (ServerStatus server : servers) {
-      double dirtyFraction =
-          FleetSampler.computeDirtyFraction(cluster.callServer(server, Methods.GET_LOAD));
-      deficits.add(new Deficit(server, targetFraction.applyAsDouble(server) - dirtyFraction));
-    }
-    deficits.sort(Comparator.comparingDouble(Deficit::fraction).reversed());
+  private Buffer measureBuffer(ServerStatus server, ToDoubleFunction<ServerStatus> targetFraction) {
+    double dirtyFraction =
+        FleetSampler.computeDirtyFraction(cluster.callServer(server, Methods.GET_LOAD));
+    return new Buffer(server, dirtyFraction, targetFraction.applyAsDouble(server) - dirtyFraction);
+  }
+
+  /** Pairs servers with similar deficits, and writes one job to each pair. */
+  private void writeRound(List<Buffer> buffers) {
+    buffers.sort(Comparator.comparingDouble(Buffer::deficit).reversed());
     List<CompletableFuture<Void>> writes = new ArrayList<>();
-    while (deficits.size() >= 2 && deficits.get(0).fraction() > 2 * JOB_FRACTION) {
-      ServerStatus first = deficits.remove(0).server();
-      deficits.stream()
-          .filter(deficit -> deficit.server().getDomain() != first.getDomain())
+    while (!buffers.isEmpty()) {
+      Buffer first = buffers.remove(0);
+      buffers.stream()
+          .filter(buffer -> buffer.server().getDomain() != first.server().getDomain())
           .findFirst()
           .ifPresent(
               second -> {
-                deficits.remove(second);
-                writes.add(writeJob(first, second.server()));
+                buffers.remove(second);
+                double fraction =
+                    Math.min(
+                        Math.min(MAX_JOB_FRACTION, first.deficit()),
+                        MAX_DIRTY_FRACTION - second.dirtyFraction());
+                if (fraction >= MIN_JOB_FRACTION) {
+                  writes.add(writeJob(first.server(), second.server(), fraction));
+                }
               });
     }
     writes.forEach(CompletableFuture::join);
-    return !writes.isEmpty();
   }
 
-  private CompletableFuture<Void> writeJob(ServerStatus first, ServerStatus second) {
-    long byteCount = (long) (JOB_FRACTION * first.getLoad().getBufferCapacityBytes());
+  private CompletableFuture<Void> writeJob(
+      ServerStatus first, ServerStatus second, double fraction) {
+    long byteCount = (long) (fraction * first.getLoad().getBufferCapacityBytes());
     JobSpec spec =
         JobSpec.ofUniform(
             Hashing.combine(~seed, jobs.size()), 4, JOB_PARTITION_COUNT, byteCount, 1);

@@ -79,7 +79,8 @@ public final class FullBufferScenario extends Scenario {
               JobSpec.ofUniform(seed, 1, 1, 10_000, 1),
               List.of(List.of(drainingServer.getServerId())));
       probedJob.writeMaps().join();
-      filler.fillBuffers(server -> wave.contains(server) ? 1 : OTHER_DIRTY_FRACTION);
+      filler.fillBuffers(
+          server -> wave.contains(server) ? BufferFiller.MAX_DIRTY_FRACTION : OTHER_DIRTY_FRACTION);
       wave.startDrain();
       long waveStartMillis = System.currentTimeMillis();
       reportDirtyFractions(cluster, wave, report);

@@ -58,7 +58,7 @@ public final class SlowRestartScenario extends Scenario {
           workloads.stream().mapToLong(workload -> workload.countDuplicates(cluster)).sum();
       report.put("duplicates_stored", duplicateCount).expectAtLeast(1);
       BufferFiller filler = new BufferFiller(cluster, fillEngine, seed);
-      filler.fillBuffers(server -> 1);
+      filler.fillBuffers(server -> BufferFiller.MAX_DIRTY_FRACTION);
 
       LOG.info("Sending SIGTERM to every server");
       long startNanos = System.nanoTime();

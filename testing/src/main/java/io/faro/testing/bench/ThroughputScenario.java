@@ -41,8 +41,8 @@ public final class ThroughputScenario extends Scenario {
   private static final long MAX_RESIDUAL_BYTES = 100_000_000;
 
   private enum Shape {
-    LARGE(5_000_000_000L, 200, 1, 3),
-    TINY(1_000_000_000L, 2000, 3, 5),
+    LARGE(5_000_000_000L, 200, 4, 3),
+    TINY(1_000_000_000L, 2000, 5, 5),
     SMALL(10_000_000L, 10, 3, 3);
 
     final long byteCount;
@@ -122,6 +122,9 @@ public final class ThroughputScenario extends Scenario {
             run.clientCpuSeconds());
         if (index >= 0) {
           runs.add(run);
+        } else if (index == -shape.warmUpRunCount) {
+          report.put("first_run_gb_per_s", run.gigabytes() / run.seconds());
+          report.put("first_run_server_cpu_s_per_gb", run.serverCpuSeconds() / run.gigabytes());
         }
       }
     }

@@ -45,6 +45,12 @@ public final class TransferRecorder implements ClientListener {
     maxReadWaitNanos.accumulateAndGet(unavailableWait.toNanos(), Math::max);
   }
 
+  /** Excludes the waits so far from the statistics of jobs that end later. */
+  public void resetLongestWaits() {
+    maxWriteRedirectNanos.set(0);
+    maxReadWaitNanos.set(0);
+  }
+
   public int getOpenAttemptCount() {
     return openAttemptCount.get();
   }

@@ -6,8 +6,11 @@ import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.harness.FleetSample;
 import io.faro.testing.load.JobRecord;
+import io.faro.testing.load.TransferStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Computes the fields of the upgrade scenario from a recording. */
@@ -47,7 +50,19 @@ final class UpgradeAnalysis {
       reportFleet(report, fleet);
     }
     report.put("noise_p99_s", selectDelays(recording.undisturbed()::contains).getPercentile(99));
-    report.addTransferStatistics(allJobs, 1, 1);
+    Map<Boolean, List<JobRecord>> jobsByMeasured =
+        allJobs.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    job ->
+                        job.computeEndEpochMillis() >= recording.undisturbed().startEpochMillis()));
+    report.addTransferStatistics(jobsByMeasured.getOrDefault(true, List.of()), 1, 1);
+    TransferStatistics.mergeAll(jobsByMeasured.getOrDefault(false, List.of()))
+        .ifPresent(
+            statistics -> {
+              report.put("warm_up_max_write_redirect_s", statistics.maxWriteRedirectSeconds());
+              report.put("warm_up_max_read_wait_s", statistics.maxReadWaitSeconds());
+            });
     recording.openMapAttempts().values().stream()
         .max(Integer::compare)
         .ifPresent(count -> report.put("max_open_map_attempts", count));

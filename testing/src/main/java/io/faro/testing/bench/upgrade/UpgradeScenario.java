@@ -166,6 +166,10 @@ public final class UpgradeScenario extends Scenario {
       long startDelayMillis = startMillis - System.currentTimeMillis();
       scheduler.scheduleWithFixedDelay(observer::pollCluster, startDelayMillis, 1000, MILLISECONDS);
       if (engine instanceof FaroEngine faroEngine) {
+        // Early, so that no job that ends after the warm-up reports a wait of cold processes.
+        long resetDelayMillis = startDelayMillis + warmUp.toMillis() * 9 / 10;
+        scheduler.schedule(
+            faroEngine.getRecorder()::resetLongestWaits, resetDelayMillis, MILLISECONDS);
         scheduler.scheduleAtFixedRate(
             () ->
                 openMapAttempts.put(
