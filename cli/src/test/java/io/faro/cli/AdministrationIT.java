@@ -50,12 +50,14 @@ class AdministrationIT {
       assertThat(runAdmin(cluster, "status").output()).contains("kernel", "maintenance: 1");
       runAdmin(cluster, "maintenance acquire server-2 --timeout 0").assertFailure(4, "domain");
 
+      runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 0")
+          .assertFailure(4, "[server-1] to restart");
+
       // A drained server has nothing to lose.
       server.hold();
       server.kill();
-      runAdmin(cluster, "maintenance release server-1 --timeout 0").assertFailure(4, "server-1");
       server.release();
-      runAdmin(cluster, "maintenance release server-1").assertSuccess();
+      runAdmin(cluster, "maintenance release server-1 --after-restart").assertSuccess();
 
       runAdmin(cluster, "maintenance run server-2 --command false").assertFailure(1, "code 1");
       runAdmin(cluster, "maintenance release server-2").assertSuccess();
@@ -69,6 +71,10 @@ class AdministrationIT {
     }
     assertThat(cluster.getServers()).extracting(LocalNode::getStartCount).containsOnly(2);
     assertThat(cluster.getAdminClient().getStatus().getLocksList()).isEmpty();
+
+    server.hold();
+    runAdmin(cluster, "maintenance run server-1 --ttl 2s --command " + writeRestartScript())
+        .assertFailure(1, "'server-1' did not return");
     application.verifyShuffle(unread);
   }
 
@@ -112,7 +118,7 @@ class AdministrationIT {
                           runAdmin(cluster, "disk list --json")
                               .parseJson()
                               .findValuesAsText("state"))
-                      .filteredOn("drained"::equalsIgnoreCase)
+                      .filteredOn("drained"::equals)
                       .hasSize(3));
     }
     runAdmin(cluster, "disk drain server-9 /none").assertFailure(1, "server-9");

@@ -48,7 +48,7 @@ public record ServerStatus(
       load.addDisks(
           DiskReport.newBuilder()
               .setPath(disk.directory().toString())
-              .setState(disk.state().name())
+              .setState(disk.state().name().toLowerCase(Locale.ROOT))
               .setCapacityBytes(disk.capacityBytes())
               .setFreeBytes(disk.freeBytes())
               .setStoredBytes(disk.storedBytes()));

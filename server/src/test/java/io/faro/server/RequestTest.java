@@ -196,7 +196,7 @@ class RequestTest extends ClusterFixture {
     waitUntil(
         () ->
             admin.call(Methods.GET_LOAD, Empty.getDefaultInstance()).getDisksList().stream()
-                .anyMatch(disk -> disk.getState().equals("DRAINED")));
+                .anyMatch(disk -> disk.getState().equals("drained")));
     assertThat(client.readAttempts()).containsExactly(1L);
   }
 

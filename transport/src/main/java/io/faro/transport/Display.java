@@ -81,7 +81,7 @@ public final class Display {
       return "No upgrade has been started";
     }
     long skippedCount = countSteps(upgrade, StepState.STEP_STATE_SKIPPED);
-    return "%s %s: wave %d of %d, %d of %d processes restarted%s"
+    return "%s %s: wave %d of %d, %d of %d processes done%s"
         .formatted(
             formatUpgradeKind(upgrade),
             formatEnum(upgrade.getState()),

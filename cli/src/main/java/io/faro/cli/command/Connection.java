@@ -21,13 +21,18 @@ import picocli.CommandLine;
 
 /** The options with which an administrative command reaches its cluster, and the client. */
 final class Connection implements AutoCloseable {
+  /** Lists these options after a command's own. */
+  private static final int HELP_ORDER = 1;
+
   @CommandLine.Option(
+      order = HELP_ORDER,
       names = "--dir",
       paramLabel = "DIR",
       description = "A local cluster's directory.")
   private @Nullable Path directory;
 
   @CommandLine.Option(
+      order = HELP_ORDER,
       names = "--admin-config",
       paramLabel = "FILE",
       defaultValue = "${env:FARO_ADMIN_CONFIG}",
@@ -37,24 +42,28 @@ final class Connection implements AutoCloseable {
   private @Nullable Path configurationFile;
 
   @CommandLine.Option(
+      order = HELP_ORDER,
       names = "--coordinators",
       paramLabel = "HOST:PORT,...",
       description = "Addresses of the coordinators.")
   private @Nullable String coordinators;
 
   @CommandLine.Option(
+      order = HELP_ORDER,
       names = "--credential-file",
       paramLabel = "FILE",
       description = "An admin credential, or a monitor credential for read-only commands.")
   private @Nullable Path credentialFile;
 
   @CommandLine.Option(
+      order = HELP_ORDER,
       names = "--tls-trust-file",
       paramLabel = "FILE",
       description = "PEM file of trusted certificate authorities. Turns TLS on.")
   private @Nullable Path trustFile;
 
   @CommandLine.Option(
+      order = HELP_ORDER,
       names = "--request-timeout",
       paramLabel = "DURATION",
       description = "How long each request may wait for a leader. Default: 20s.")

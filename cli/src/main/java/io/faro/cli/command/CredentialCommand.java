@@ -3,7 +3,6 @@ package io.faro.cli.command;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
-import io.faro.transport.auth.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,7 +44,7 @@ final class CredentialCommand {
     if (Files.exists(outputFile) && Files.isSameFile(outputFile, keyFile.path)) {
       throw new IllegalArgumentException("--output " + outputFile + " would replace the key file");
     }
-    SecretFiles.write(outputFile, credential.encode() + "\n");
+    KeyCommand.replaceSecret(outputFile, credential.encode() + "\n");
     String roleName = role.name().toLowerCase(Locale.ROOT);
     keyFile.output.printResult(
         Map.of("role", roleName, "key_id", credential.getKeyId(), "file", outputFile.toString()),

@@ -18,7 +18,13 @@ import picocli.CommandLine.TypeConversionException;
 /** The root of the command tree. */
 @Command(
     name = "faro",
-    description = "Runs and administers Faro, a remote shuffle service.",
+    description = {
+      "Runs and administers Faro, a remote shuffle service.",
+      "In a source checkout, 'bin/faro demo' runs Spark jobs through a rolling restart."
+    },
+    scope = ScopeType.INHERIT,
+    sortOptions = false,
+    sortSynopsis = false,
     versionProvider = FaroCommand.VersionProvider.class,
     synopsisSubcommandLabel = "COMMAND",
     footer = {

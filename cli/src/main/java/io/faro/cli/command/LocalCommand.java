@@ -3,12 +3,14 @@ package io.faro.cli.command;
 import ch.qos.logback.classic.Level;
 import io.faro.cli.Main;
 import io.faro.cli.config.Logging;
+import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.local.BackgroundLauncher;
 import io.faro.cli.local.ClusterDirectory;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalStatus;
 import io.faro.cli.output.Table;
+import io.faro.transport.net.TlsOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -159,7 +161,7 @@ final class LocalCommand {
             .formatted(
                 formatTable(status),
                 directory.getSparkPropertiesFile(),
-                status.coordinators().get(0).httpAddress(),
+                getStatusPageUrl(directory, status),
                 directory.getMonitorCredentialFile(),
                 target.path));
   }
@@ -198,6 +200,13 @@ final class LocalCommand {
       Logging.configure(Level.INFO);
       new CountDownLatch(1).await();
     }
+  }
+
+  private static String getStatusPageUrl(ClusterDirectory directory, LocalStatus status) {
+    boolean usesTls =
+        PropertiesFiles.read(directory.getAdminPropertiesFile())
+            .containsKey(TlsOptions.TRUST_FILE.key());
+    return (usesTls ? "https://" : "http://") + status.coordinators().get(0).httpAddress() + "/";
   }
 
   private static String formatTable(LocalStatus status) {

@@ -11,6 +11,7 @@ import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
+import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -46,6 +47,29 @@ final class MaintenanceCommand {
           AcquireLockResponse::getWaitingReason,
           timeout,
           output);
+    }
+
+    /** Waits for new incarnations: under a lock, the drained one never serves again. */
+    void awaitRestart(List<String> servers) throws InterruptedException {
+      Polling.pollUntil(
+          () ->
+              connection.getServers(servers).stream()
+                  .filter(server -> !hasRestarted(server))
+                  .map(ServerStatus::getName)
+                  .toList(),
+          List::isEmpty,
+          names -> "waiting for " + names + " to restart",
+          timeout,
+          output);
+    }
+
+    private static boolean hasRestarted(ServerStatus server) {
+      if (server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD) {
+        throw new CommandFailure(
+            EXIT_FAILED,
+            "server '" + server.getName() + "' did not return within the lock's --ttl");
+      }
+      return server.getLive() && server.getPhase() == ServerPhase.SERVER_PHASE_SERVING;
     }
 
     ReleaseLockResponse release(ReleaseLockRequest.Builder request) throws InterruptedException {
@@ -96,9 +120,9 @@ final class MaintenanceCommand {
     AcquireLockResponse response = locks.acquire(terms.createRequest(servers));
     locks.output.printResult(
         response,
-        "Acquired lock %s for %s; the servers may be stopped"
+        "%s may be stopped; the lock expires in %s"
             .formatted(
-                response.getLock().getLockId(),
+                String.join(", ", servers),
                 Display.formatMillis(response.getLock().getRemainingMillis())));
   }
 
@@ -116,10 +140,21 @@ final class MaintenanceCommand {
           String lockId,
       @Option(names = "--force", description = "End the lock without waiting for the servers.")
           boolean force,
+      @Option(
+              names = "--after-restart",
+              description =
+                  "First wait until each SERVER has restarted. Otherwise one that still runs returns to service.")
+          boolean afterRestart,
       @Mixin Locks locks)
       throws InterruptedException {
     if ((servers == null) == lockId.isEmpty()) {
       throw new IllegalArgumentException("give either SERVER or --lock");
+    }
+    if (afterRestart) {
+      if (servers == null) {
+        throw new IllegalArgumentException("--after-restart needs SERVER, not --lock");
+      }
+      locks.awaitRestart(servers);
     }
     ReleaseLockResponse response =
         locks.release(
@@ -165,7 +200,8 @@ final class MaintenanceCommand {
       List<String> wave = waves.get(index);
       locks.output.printProgress("Wave %d of %d: %s".formatted(index + 1, waves.size(), wave));
       String lockId = locks.acquire(terms.createRequest(wave)).getLock().getLockId();
-      restartWave(wave, executable, locks);
+      runRestartCommand(executable, wave);
+      locks.awaitRestart(wave);
       locks.release(ReleaseLockRequest.newBuilder().setLockId(lockId));
     }
     List<String> restarted = waves.stream().flatMap(List::stream).toList();
@@ -193,11 +229,8 @@ final class MaintenanceCommand {
     return waves;
   }
 
-  /** Runs the command, and waits for new incarnations, because it may return before the restart. */
-  private static void restartWave(List<String> wave, String executable, Locks locks)
+  private static void runRestartCommand(String executable, List<String> wave)
       throws IOException, InterruptedException {
-    List<Long> oldIncarnations =
-        locks.connection.getServers(wave).stream().map(ServerStatus::getIncarnation).toList();
     List<String> command = new ArrayList<>(List.of(executable));
     command.addAll(wave);
     Process process =
@@ -210,15 +243,5 @@ final class MaintenanceCommand {
     if (exitCode != 0) {
       throw new CommandFailure(EXIT_FAILED, command + " exited with code " + exitCode);
     }
-    Polling.pollUntil(
-        () ->
-            locks.connection.getServers(wave).stream()
-                .filter(server -> oldIncarnations.contains(server.getIncarnation()))
-                .map(ServerStatus::getName)
-                .toList(),
-        List::isEmpty,
-        names -> "waiting for " + names + " to restart",
-        locks.timeout,
-        locks.output);
   }
 }

@@ -10,6 +10,9 @@ import java.util.function.Supplier;
 final class Polling {
   private static final long INTERVAL_MILLIS = 200;
 
+  /** Progress is printed for every fifth response, because it may contain a changing count. */
+  private static final int POLLS_PER_PROGRESS_LINE = 5;
+
   private Polling() {}
 
   /**
@@ -24,7 +27,7 @@ final class Polling {
       Output output)
       throws InterruptedException {
     long startNanos = System.nanoTime();
-    while (true) {
+    for (long pollCount = 0; ; pollCount++) {
       R response = request.get();
       if (isFinished.test(response)) {
         return response;
@@ -35,7 +38,9 @@ final class Polling {
             CommandFailure.EXIT_TIMED_OUT,
             "not finished after " + Display.formatMillis(timeout.toMillis()) + ": " + progress);
       }
-      output.printProgress(progress);
+      if (pollCount % POLLS_PER_PROGRESS_LINE == 0) {
+        output.printProgress(progress);
+      }
       Thread.sleep(INTERVAL_MILLIS);
     }
   }

@@ -86,12 +86,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Waits until every node is ready, and the leader sees every server serve. */
   public void awaitServing() throws IOException, InterruptedException {
-    List<LocalNode> nodes =
-        getNodes().stream().filter(node -> !node.getSupervisor().isStopping()).toList();
+    List<LocalNode> nodes = getNodes();
     StartupWait.awaitNodes(
         nodes,
         () ->
-            nodes.stream().allMatch(node -> node.isReady() || node.getSupervisor().isStopping())
+            nodes.stream().allMatch(node -> node.isReady() || node.getSupervisor().isRemoved())
                 && areServing(servers.stream().filter(LocalNode::isReady).toList(), true));
   }
 

@@ -2,6 +2,7 @@ package io.faro.cli.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.faro.cli.supervisor.Supervisor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -26,7 +27,9 @@ final class StartupWait {
     while (!condition.getAsBoolean()) {
       boolean timedOut = System.nanoTime() - startNanos > TIMEOUT.toNanos();
       for (LocalNode node : nodes) {
-        if (node.getSupervisor().getFailedStartCount() >= MAX_FAILED_STARTS
+        Supervisor supervisor = node.getSupervisor();
+        if (supervisor.getFailedStartCount() >= MAX_FAILED_STARTS
+            || (supervisor.isStopping() && !supervisor.isRemoved())
             || (timedOut && !node.isReady())) {
           throw new IOException(
               "%s did not start; %s ends with:%n%s"

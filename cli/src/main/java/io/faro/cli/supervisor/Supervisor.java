@@ -88,6 +88,13 @@ public final class Supervisor {
     return stopping;
   }
 
+  /** Returns whether the node has exited because the cluster removed it. */
+  public synchronized boolean isRemoved() {
+    return process != null
+        && !process.isAlive()
+        && process.exitValue() == NodeLifecycle.EXIT_REMOVED;
+  }
+
   /** Returns the number of processes started. */
   public synchronized int getStartCount() {
     return startCount;
@@ -117,7 +124,7 @@ public final class Supervisor {
     notifyAll();
   }
 
-  /** Waits until the node has stopped or was removed, and returns its last exit code. */
+  /** Waits until no further process will run, and returns the last one's exit code. */
   public int awaitStop() throws InterruptedException {
     thread.join();
     synchronized (this) {
@@ -193,7 +200,9 @@ public final class Supervisor {
     boolean startFailed = failed && !state.exists(READY_VERSION);
     if (failed && versionSelector.isOnTrial()) {
       versionSelector.recordTrialFailure();
-    } else if (exitCode == NodeLifecycle.EXIT_REMOVED) {
+    } else if (exitCode == NodeLifecycle.EXIT_REMOVED
+        || (exitCode == NodeLifecycle.EXIT_MISCONFIGURED && getStartCount() == 1)) {
+      // Exiting shows an invalid configuration to whoever has just started the supervisor.
       requestStop(false);
     } else if (startFailed && !startedOnTrial && launcher.kind() == NodeKind.SERVER) {
       adoptTargetVersion();

@@ -103,6 +103,17 @@ class FaroCommandTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
+  @Test
+  void keepsModeOfExistingKeyFile() throws IOException {
+    Path keyFile = createKeyFile();
+    Files.setPosixFilePermissions(keyFile, PosixFilePermissions.fromString("rw-r-----"));
+
+    runFaro("key", "add", "--key-file", keyFile).assertSuccess();
+
+    assertThat(Files.getPosixFilePermissions(keyFile))
+        .isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+  }
+
   private Path createKeyFile() {
     Path keyFile = directory.resolve("cluster.key");
     runFaro("key", "create", "--key-file", keyFile).assertSuccess();

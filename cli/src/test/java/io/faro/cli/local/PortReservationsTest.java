@@ -16,14 +16,14 @@ class PortReservationsTest {
       Address address = first.reserveAddress();
 
       assertThatThrownBy(() -> second.reserve(address)).hasMessageContaining(address.toString());
-      new ServerSocket(address.port(), 1, InetAddress.getByName(address.host())).close();
+      new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress()).close();
     }
   }
 
   @Test
   void refusesPortOfUnrelatedListener() throws IOException {
     try (PortReservations ports = new PortReservations();
-        ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+        ServerSocket listener = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       Address address = new Address("127.0.0.1", listener.getLocalPort());
 
       assertThatThrownBy(() -> ports.reserve(address)).hasMessageContaining("in use");

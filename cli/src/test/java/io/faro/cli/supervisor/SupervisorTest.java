@@ -18,6 +18,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SupervisorTest {
   @TempDir Path directory;
@@ -31,8 +33,8 @@ class SupervisorTest {
 
     public static void main(String[] args) throws Exception {
       String behavior = System.getProperty("behavior", "serve");
-      if (behavior.equals("removed")) {
-        System.exit(NodeLifecycle.EXIT_REMOVED);
+      if (behavior.startsWith("exit")) {
+        System.exit(Integer.parseInt(behavior.substring("exit".length())));
       }
       if (!behavior.equals("hang")) {
         new StateDirectory(Path.of(System.getenv(StateDirectory.ENVIRONMENT_VARIABLE)))
@@ -77,15 +79,16 @@ class SupervisorTest {
     assertThat(supervisor.getStartCount()).isEqualTo(1);
   }
 
-  @Test
-  void doesNotRestartRemovedNode() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {NodeLifecycle.EXIT_REMOVED, NodeLifecycle.EXIT_MISCONFIGURED})
+  void doesNotRestartRemovedOrMisconfiguredNode(int exitCode) throws Exception {
     createSupervisor(Duration.ZERO, Duration.ofDays(1));
-    installVersion("2", "removed");
+    installVersion("2", "exit" + exitCode);
     state.write(STABLE_VERSION, "2");
 
     supervisor.start();
 
-    assertThat(supervisor.awaitStop()).isEqualTo(NodeLifecycle.EXIT_REMOVED);
+    assertThat(supervisor.awaitStop()).isEqualTo(exitCode);
     assertThat(supervisor.getStartCount()).isEqualTo(1);
   }
 

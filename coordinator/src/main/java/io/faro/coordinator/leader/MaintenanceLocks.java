@@ -304,7 +304,7 @@ final class MaintenanceLocks {
 
   /** A server is in at most one lock, so its id identifies the lock. */
   private static String deriveLockId(List<ServerRecord> servers) {
-    return "server-" + Membership.getId(servers.get(0));
+    return "lock-" + Membership.getId(servers.get(0));
   }
 
   private static LockedServer.Builder newLockedServer(ServerRecord server) {

@@ -31,9 +31,14 @@ import java.util.stream.Stream;
 public final class StatusPage {
   private static final Html STYLE = Html.of(readResource("status.css"));
 
+  /** A larger fleet fills several screens, so it follows the other sections. */
+  private static final int LARGE_FLEET_SERVER_COUNT = 60;
+
   private StatusPage() {}
 
   public static String render(ClusterStatus status) {
+    Html fleet = renderFleet(status.getServersList());
+    boolean fleetIsLarge = status.getServersCount() > LARGE_FLEET_SERVER_COUNT;
     return Html.of(
             """
             <!doctype html>
@@ -54,10 +59,11 @@ public final class StatusPage {
                 Stream.of(
                     renderTotals(status),
                     renderUpgrade(status.getUpgrade()),
-                    renderFleet(status.getServersList()),
                     renderLocks(status),
+                    fleetIsLarge ? Html.EMPTY : fleet,
                     renderApplications(status.getLargestApplicationsList()),
-                    renderCoordinators(status))))
+                    renderCoordinators(status),
+                    fleetIsLarge ? fleet : Html.EMPTY)))
         .toString();
   }
 
@@ -73,7 +79,7 @@ public final class StatusPage {
         Html.of(
             total,
             sumBytes(servers, server -> server.getLoad().getDirtyBytes()),
-            "unflushed, in buffers of "
+            "unflushed, of "
                 + sumBytes(servers, server -> server.getLoad().getBufferCapacityBytes())),
         Html.of(
             total,

@@ -45,7 +45,7 @@ class StatusPageTest {
 
     assertThat(StatusPage.render(status))
         .contains("1 of 2</b>servers serving", "25.0 GiB")
-        .contains("Upgrade to 2.0 running: wave 1 of 2, 1 of 2 processes restarted")
+        .contains("Upgrade to 2.0 running: wave 1 of 2, 1 of 2 processes done")
         .containsSubsequence("Domain 2", "host-a", "25%", "60%", "Domain 10", "unreachable");
   }
 

@@ -1,0 +1,65 @@
+# JVM options and start-up time
+
+## Problem
+
+Every wave waits for a JVM to start, and a local cluster runs up to 100 of them. `faro --help` took
+0.75 s.
+
+All figures are from a shared 32-core machine with a load average of 50 to 120, so CPU time is the more
+reliable column. Variants alternated.
+
+## Server options
+
+An empty server, from process start to registration, before it had a warm-up. Medians of 4 runs.
+
+| JDK | Option | Wall, s (range) | CPU, s | RSS, MB | Decision |
+|---|---|---|---|---|---|
+| 17 | None | 2.34 (1.67-2.95) | 2.29 | 105 | |
+| 17 | Serial GC | 2.12 (1.47-2.58) | 2.18 | 91 | No: a small gain, and full collections of a large heap would delay pings |
+| 17 | C1 only | 1.81 (1.48-2.03) | 1.50 | 96 | Commands and supervisors only: the data path needs C2 |
+| 17 | `-Xms64m` | 2.42 (1.70-2.85) | 2.09 | 86 | Yes |
+| 17 | Netty's JFR events off | 2.80 (1.53-3.49) | 2.26 | 103 | No gain |
+| 17 | Class data archive | 1.31 (0.64-1.64) | 1.21 | 81 | Yes |
+| 25 | None | 2.23 (1.79-3.28) | 2.68 | 109 | |
+| 25 | Class data archive | 1.72 (1.19-2.16) | 1.65 | 91 | Yes |
+
+## Who writes the archive
+
+An archive is valid for one JDK and one set of jars, so the distribution cannot contain it.
+
+Letting a server write it at its first exit (`ArchiveClassesAtExit`) looks free. But that exit took
+2.3 s instead of 0.65 s, and in an upgrade the archive is for the version that has just been replaced.
+So `faro archive-classes` writes it ahead of time, from a coordinator, a server and two commands that
+run in one JVM. That took 14 s. `bin/faro` does it after each build.
+
+With the server's warm-up, medians of 3 runs on JDK 17:
+
+| Archive | Wall, s (range) | CPU, s | RSS, MB | `faro status` CPU, s |
+|---|---|---|---|---|
+| None | 2.62 (2.47-2.87) | 4.31 | 166 | 2.10 |
+| Dynamic | 1.61 (1.54-2.25) | 2.36 | 138 | 1.73 |
+| Static, from a class list (chosen) | 1.56 (1.35-2.04) | 2.14 | 140 | 1.71 |
+| From another JDK, and so ignored | 2.30 (2.14-2.72) | 4.03 | 164 | |
+
+Writing the archive first crashed JDK 17.0.15, in `adjust_lambda_proxy_class_dictionary`. The wrong
+guess was that a dynamic dump cannot cope with running threads: the static dump crashed too. The cause
+was a lambda that implemented an interface of picocli, whose class files have the Java 5 format. Named
+classes fixed it.
+
+## Commands
+
+`faro status` on JDK 17. Each row adds to the one above; three alternating rounds of two runs, at a load
+average of 150 to 200.
+
+| Change | Wall, s | CPU, s |
+|---|---|---|
+| JVM defaults | 2.13-2.82 | 4.7-5.4 |
+| C1 only, serial GC, small heap | 1.57-1.81 | 2.1-2.3 |
+| picocli reflects only on the named command group | 1.40-1.55 | 1.8 |
+| Class data archive | 0.81-0.87 | 1.1 |
+
+## 100 servers
+
+`faro local start --servers 100 --coordinators 3` took 34 s at a load average of 160. An idle server had
+a proportional set size of 88 MB and 36 threads. A rolling restart in 20 waves took 104 s, and the stop
+6 s. One run.
