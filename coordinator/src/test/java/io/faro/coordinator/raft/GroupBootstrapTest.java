@@ -1,0 +1,64 @@
+package io.faro.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.core.Address;
+import io.faro.core.config.ConfigurationException;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GroupBootstrapTest {
+  private static final Address ADDRESS = Address.parse("127.0.0.1:9700");
+
+  private final Platform platform = new SystemPlatform();
+  @TempDir private Path directory;
+
+  @AfterEach
+  void closePlatform() {
+    platform.close();
+  }
+
+  @Test
+  void secondInitializationIsRefused() throws IOException {
+    createCluster();
+    assertThatThrownBy(this::createCluster)
+        .isInstanceOf(ConfigurationException.class)
+        .hasMessageContaining("already initialized");
+  }
+
+  @Test
+  void initialGroupMustIncludeThisCoordinator() {
+    assertThatThrownBy(
+            () ->
+                GroupBootstrap.createCluster(
+                    platform, directory, ADDRESS, Address.parseList("127.0.0.1:9701")))
+        .hasMessageContaining("must include this coordinator's advertised address 127.0.0.1:9700");
+  }
+
+  @Test
+  void emptyDirectoryCannotBeRecovered() {
+    assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
+        .hasMessageContaining("holds no cluster state");
+  }
+
+  @Test
+  void corruptIdentityIsReported() throws IOException {
+    createCluster();
+    byte[] content = Files.readAllBytes(directory.resolve("identity"));
+    content[5] ^= 1;
+    Files.write(directory.resolve("identity"), content);
+    assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
+        .hasMessageContaining("is corrupt");
+  }
+
+  private void createCluster() throws IOException {
+    GroupBootstrap.createCluster(platform, directory, ADDRESS, List.of(ADDRESS));
+  }
+}
