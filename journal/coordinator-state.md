@@ -1,0 +1,37 @@
+# Replicating records, with a leader that runs ahead of the log
+
+## Problem
+
+The coordinators must serve 1,000 servers and 3,000 applications on one core, run in a seeded
+simulation, and agree while they run two versions during an upgrade.
+
+## Design
+
+Replicating commands was rejected on paper: two versions could compute different results from one
+command. The leader applies a change to its own copy at once and appends the resulting records. Every
+response waits until the changes before it are committed. Each log entry names the number of entries
+that it builds on and is otherwise ignored, so a late append of a former leader has no effect. After any
+failed append, the leader discards its copy. The logic therefore needs only `append` from the log.
+
+## Measurements
+
+`bin/faro-bench control-plane`: 1,000 synthetic servers with 1,000 applications in each inventory, 3,000
+applications, 30 starts a second. Latency includes connecting and authenticating. Cores are the sum of
+the three processes, JIT compilation included. Each row is one run on a 32-core machine that other work
+overloaded, so the rows do not compare cleanly and none is an idle-machine figure.
+
+| Run | Load average | Register p50 / p99 | Cores | During a rolling restart: p99, cores | Failover |
+|---|---|---|---|---|---|
+| First version, 30 s | 113 | 20 / 110 ms | 1.49 | 181 ms, 1.76 | 4.1 s |
+| First version, 50 s | 41 | 8 / 75 ms | 1.27 | 95 ms, 1.77 | 2.4 s |
+| Batched writes, 60 s | 95 | 29 / 302 ms | 0.94 | 120 ms, 1.72 | 4.6 s |
+| Also a shorter election timeout, log on tmpfs, 60 s | 87 | 8 / 31 ms | 1.06 | 166 ms, 1.54 | 3.3 s |
+
+We expected inventories to dominate. Per-thread CPU time showed the logic's thread at 0.08 cores, the
+leader's I/O threads at 0.22, and Ratis's threads at 0.41 across the three processes. The load makes about
+110 writes a second, of which only the 30 registrations delay a job. Deletions and application ends now
+share one entry every 100 ms, which took Ratis's threads to 0.25 cores.
+
+The tmpfs run suggests that the steady p99 follows the log's `fsync` on a busy disk. The rolling restart
+misses both targets. It runs a wave of 50 every 0.7 s, so nearly every heartbeat and renewal carries the
+whole cluster map. Sending only the changed members is the next thing to try.
