@@ -62,7 +62,7 @@ final class StoreBenchmark implements BlockStore.Listener {
   public static void main(String[] arguments) {
     StoreBenchmark benchmark =
         new StoreBenchmark(List.of(arguments).stream().map(Path::of).toList());
-    benchmark.open();
+    benchmark.open("first start");
     for (int round = 0; round < Integer.getInteger("rounds", 1); round++) {
       benchmark.runRound(new ShuffleKey(round, 0));
     }
@@ -83,26 +83,32 @@ final class StoreBenchmark implements BlockStore.Listener {
         "write",
         () -> {
           runInParallel(thread -> write(shuffle, thread));
+          long dirtyBytes = store.getStatistics().dirtyBytes();
+          long startNanos = System.nanoTime();
           store.flushAll().join();
+          double seconds = (System.nanoTime() - startNanos) / 1e9;
+          System.out.printf("last %.2f GB flushed in %.2f s | ", dirtyBytes / 1e9, seconds);
         });
     measure("read", () -> runInParallel(thread -> read(shuffle, thread)));
     if (Boolean.getBoolean("restart")) {
+      store.close();
+      open("crash recovery");
       store.stop(1).join();
       store.close();
-      open();
+      open("planned recovery");
       measure("cold read", () -> runInParallel(thread -> read(shuffle, thread)));
     }
     System.out.println();
     store.deleteApplication(shuffle.applicationId());
   }
 
-  private void open() {
+  private void open(String phase) {
     StorageSettings settings = StorageSettings.of(directories, bufferBytes);
     store =
         LocalBlockStore.open(
                 settings, platform, new LocalFileAccess(directIo), network.getAllocator(), this)
             .join();
-    System.out.printf("open %d ms | ", store.getRecoveryResult().duration().toMillis());
+    System.out.printf("%s %d ms | ", phase, store.getRecoveryResult().duration().toMillis());
   }
 
   private void write(ShuffleKey shuffle, int thread) {
