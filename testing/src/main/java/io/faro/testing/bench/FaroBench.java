@@ -63,8 +63,19 @@ public final class FaroBench {
   public static CommandLine createCommandLine() {
     return new CommandLine(new FaroBench())
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(FaroBench::reportInvalidArgument)
         .registerConverter(Duration.class, Values::parseDuration)
         .registerConverter(Address.class, Address::parse);
+  }
+
+  /** Prints an invalid argument without a stack trace, and leaves other failures to picocli. */
+  private static int reportInvalidArgument(
+      Exception failure, CommandLine commandLine, CommandLine.ParseResult unused) throws Exception {
+    if (!(failure instanceof IllegalArgumentException) || failure.getCause() != null) {
+      throw failure;
+    }
+    commandLine.getErr().println("faro-bench: " + failure.getMessage());
+    return CommandLine.ExitCode.USAGE;
   }
 
   /** Converts an option value such as {@code 256m} to a byte count. */
