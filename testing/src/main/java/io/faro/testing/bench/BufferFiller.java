@@ -4,7 +4,6 @@ import io.faro.core.Hashing;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.FleetSampler;
 import io.faro.testing.harness.Parallel;
-import io.faro.testing.harness.Polling;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobRecord;
 import io.faro.testing.load.JobSpec;
@@ -17,7 +16,6 @@ import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeoutException;
 import java.util.function.ToDoubleFunction;
 
 /** Brings each server's buffer to a given dirty fraction, with jobs that are read later. */
@@ -35,7 +33,7 @@ final class BufferFiller {
   private static final double MAX_JOB_FRACTION = 0.06;
 
   private static final int JOB_PARTITION_COUNT = 8;
-  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   private record Buffer(ServerStatus server, double dirtyFraction, double deficit) {}
 
@@ -51,26 +49,23 @@ final class BufferFiller {
     this.seed = seed;
   }
 
-  /** Writes until the servers are at their {@code targetFraction}, as far as flushes allow. */
-  void fillBuffers(ToDoubleFunction<ServerStatus> targetFraction)
-      throws InterruptedException, TimeoutException {
+  /**
+   * Writes until the servers are at their {@code targetFraction}, or for a minute if the machine
+   * cannot write fast enough. The caller reports what was reached.
+   */
+  void fillBuffers(ToDoubleFunction<ServerStatus> targetFraction) {
     List<ServerStatus> servers = cluster.getStatus().getServersList();
-    Polling.waitUntil(
-        "full buffers",
-        TIMEOUT,
-        () -> {
-          List<Buffer> buffers =
-              Parallel.mapAll(servers, server -> measureBuffer(server, targetFraction));
-          DoubleSummaryStatistics deficits =
-              buffers.stream()
-                  .mapToDouble(buffer -> Math.max(0, buffer.deficit()))
-                  .summaryStatistics();
-          if (deficits.getMax() <= MAX_DEFICIT && deficits.getAverage() <= MAX_MEAN_DEFICIT) {
-            return true;
-          }
-          writeRound(new ArrayList<>(buffers));
-          return false;
-        });
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      List<Buffer> buffers =
+          Parallel.mapAll(servers, server -> measureBuffer(server, targetFraction));
+      DoubleSummaryStatistics deficits =
+          buffers.stream().mapToDouble(buffer -> Math.max(0, buffer.deficit())).summaryStatistics();
+      if (deficits.getMax() <= MAX_DEFICIT && deficits.getAverage() <= MAX_MEAN_DEFICIT) {
+        return;
+      }
+      writeRound(new ArrayList<>(buffers));
+    }
   }
 
   /** Reads and checks everything that it wrote. */

@@ -7,6 +7,7 @@ import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.BlockInspector;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.harness.FleetSampler;
+import io.faro.testing.harness.Parallel;
 import io.faro.testing.harness.Wave;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobMix;
@@ -116,8 +117,7 @@ public final class FullBufferScenario extends Scenario {
   }
 
   private static double measureDirtyFraction(BenchCluster cluster, List<ServerStatus> servers) {
-    return servers.stream()
-        .map(server -> cluster.callServer(server, Methods.GET_LOAD))
+    return Parallel.mapAll(servers, server -> cluster.callServer(server, Methods.GET_LOAD)).stream()
         .mapToDouble(FleetSampler::computeDirtyFraction)
         .average()
         .orElseThrow();

@@ -38,6 +38,7 @@ public final class SlowRestartScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(SlowRestartScenario.class);
   private static final int JOB_COUNT = 90;
   private static final double DROP_PROBABILITY = 0.05;
+  private static final double MIN_FLUSH_SECONDS = 45;
   private static final double READ_WAIT_MARGIN_SECONDS = 5;
 
   @Mixin
@@ -70,7 +71,7 @@ public final class SlowRestartScenario extends Scenario {
         workloads.forEach(Workload::startRead);
         Thread.sleep(1000);
       }
-      report.put("flush_s", flushSeconds.join());
+      report.put("flush_s", flushSeconds.join()).expectAtLeast(MIN_FLUSH_SECONDS);
       workloads.forEach(Workload::startRemainingReads);
 
       double maxWaitSeconds = 0;

@@ -54,7 +54,7 @@ public final class UpgradeScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(UpgradeScenario.class);
 
   /** Tasks spend their compute time asleep, and must not queue behind each other. */
-  private static final int SPARK_SLOT_COUNT = 512;
+  private static final int SPARK_SLOT_COUNT = 1024;
 
   private static final int MAX_CLIENT_COUNT = 8;
   private static final int BURST_JOB_COUNT = 8;
