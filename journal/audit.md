@@ -1,0 +1,69 @@
+# Independent check of the promises
+
+The checker, the `faults` scenario and this review were written without writing any production code.
+The promises come from the brief, the design's invariants and `docs/`.
+
+## How a history is checked
+
+| Question | Options | Choice |
+|---|---|---|
+| Who says that a block is saved? | The client's listener; crash a server and look for loss; read the wire | The wire. `AcknowledgementTap` parses the frames with its own decoder, so a missing acknowledgement shows in every job, without a crash at the right moment. It has to trust a server that says it forwarded or synced a block; the crash faults cover that. |
+| What is recorded of the data? | Every record; a length and CRC32C for each attempt and partition | The summary. It does not depend on block boundaries, and detects missing, repeated, reordered and foreign bytes. |
+| Which errors are allowed? | A model of the placement; an impact for each fault | The impact. A model would repeat Faro's logic. The price is that a `disk` job may report a loss after any one server's erasure, even if it had no block there. |
+| How are partitions injected? | A proxy; a decorated `Network` in each process | The decorator, which needs no advertised addresses. It holds bytes back and delivers them afterwards, as TCP does, so late pushes arrive too. |
+| How is power loss injected? | SIGKILL; truncate what was not synced | Both. SIGKILL keeps the page cache, so it cannot show a missing `fsync`. |
+| What is a job's delay? | The difference to an undisturbed run; all time spent waiting for Faro | All waiting time that overlaps the fault, so the figures are upper bounds. |
+
+Bit flips on disk are latent until they are read. The harness therefore makes all jobs read before the
+next fault, which would otherwise destroy the second copy.
+
+## What the check found
+
+The first three runs (87 faults, 9,661 jobs) had no wrong answer and no unsafe acknowledgement, but five
+violations. Each was fixed in the system, and seeds 1 and 2 then passed with the same faults and limits.
+
+| Finding | Evidence | Cause | Fix |
+|---|---|---|---|
+| A false `DataLossException` | `disk` jobs under `network_bit_flips`, seeds 1 and 2; in seed 1 a read of the same block succeeded 7 s later | Two checksum failures in transit counted as two answers without the block | Only a server that omits a block is evidence of loss |
+| A replicated read waited 5.5 s for a crashed server | `power_loss` after single-copy writes, seed 1 | Repair may use six live candidates, and the reader searched five at once | The reader searches seven live candidates past the hint |
+| A replicated read waited 19.9 s | `network_bit_flips`, then `power_loss`, seed 2 | Diagnosed from the code: a flipped header length made a server wait for bytes, while keepalives hid the stall. The reader did not ask again the servers that repair had filled meanwhile. | The frame prefix has its own checksum; a waiting reader repeats its requests |
+| Blocks could keep one copy without any repair | Review only | Clients still write to a server that only the coordinators cannot reach. Its later loss did not change the cluster map. | Holders recheck the groups that grew beside a dead candidate |
+
+Reported and left as documented limits: a fetch from a hung disk is not hedged; blocks on a failed disk
+count as absent; nothing scrubs the disks.
+
+The check itself had one weakness. It excused the losses of every job that overlapped an erasure *or its
+recovery*, and so missed the skipped `fsync` below when a power loss followed an erasure. A fault now
+records the time of its last damage, and excuses no later job.
+
+## Deliberate defects
+
+Each was applied to a copy of commit `8d535cc`. The simulation ran 100 seeds. `faults` ran the five
+faults of `FaultsIT` on three servers. Without a defect, both had no violation.
+
+| Defect | Broken promise | Failing simulation seeds | Violations in `faults` |
+|---|---|---|---|
+| The writer accepts one memory copy | `SAVED_MEANS_ACKNOWLEDGED` | 100 | 691 |
+| Segments are not synced | `SAVED_DATA_SURVIVES` | 20 | 0 (see above); 8 with `--kinds power_loss` |
+| A planned stop does not flush | `SAVED_DATA_SURVIVES` | 9 | 78 |
+| The reader delivers duplicates | `EXACTLY_ONCE` | 77 | 945 |
+| A refused commit replaces the accepted one | `ONLY_COMMITTED_DATA`, `EXACTLY_ONCE` | 99 | 3,190 |
+| Missing blocks end the read normally | `EXACTLY_ONCE` | 18 | 273 |
+| A stream is complete without its last block | `EXACTLY_ONCE` | 65 | 412 |
+
+`HistoryCheckerTest` also breaks each promise in a constructed history.
+
+## Known bugs of other services
+
+| Bug | Kind | Tests |
+|---|---|---|
+| CELEBORN-2639 | A location is omitted after concurrent splits | Splits allocate nothing. `ClientReadTest.reportsTheLossOfAnySingleBlockBeforeTheFirstByte` and `findsBlocksOnAServerThatTheHandleDoesNotList`; the simulation and `faults` split hot groups |
+| CELEBORN-890 | A push is acknowledged while its file is sealed | `AppendDuringStopTest`, on real threads; `PlannedRestartTest` |
+| CELEBORN-1506 | An attempt commits before a retried push | `ClientWriteTest.commitWaitsForTheRetryOfARejectedPush`; `SAVED_MEANS_ACKNOWLEDGED` on every attempt of every history |
+| CELEBORN-2467 | Each replica relies on the other | `PlannedRestartTest.serversWhoseFlushesFailDoNotRelyOnEachOther`; `RepairTest.decommissionLeavesTwoCopiesOnOtherServers`; the fault `decommission` |
+| CELEBORN-182 | Cleanup deletes data at a planned stop | `PlannedRestartIT`; `RecoveryTest.staysWholeIfShufflesAreDeletedAfterTheStop`; `StorageCrashTest`; the fault `all_servers_restart` |
+| CELEBORN-701 | An older client omits a field | `EveryMethodIT` calls every method, with every role, without known fields and with an unknown one; `GoldenFilesTest` |
+| CELEBORN-1036 | A request completes twice, and a task hangs | `ClientWriteTest.commitsEveryAttemptThroughRepeatedConnectionResets`; the simulation counts unreleased buffers; a job without an end is a violation |
+| Uniffle 2684 | Paging repeats on a duplicate | `ReadTest.terminatesWhenDuplicatesSpanAPageBoundary`; `ClientReadTest.leavesAServerWhoseCursorDoesNotAdvance` |
+| Uniffle 2631 | A retried commit changes a reader's expected set | `CommitDuringReadTest` |
+| Uniffle 2284 | Assignment requests exhaust the driver | Tasks make none: `ClientLeaseTest.runsShufflesWithoutACoordinatorAndDeliversDeletionsLater`, the `split-storm` scenario; `ShuffleHandleTest.roundTripsInUnderEightyKilobytesAtAThousandServers` |
