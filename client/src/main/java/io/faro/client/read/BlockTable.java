@@ -10,7 +10,6 @@ import io.faro.core.block.BlockIndex;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -123,13 +122,7 @@ final class BlockTable {
   void addLocations(int serverId, BlockIndex entries) {
     receivedBytes += (long) entries.size() * BlockIndex.ENTRY_BYTES;
     for (int index = 0; index < entries.size(); index++) {
-      int block =
-          findOrAddBlock(
-              entries.getAttemptId(index),
-              entries.getPartition(index),
-              entries.getSequence(index),
-              entries.getPayloadLength(index),
-              entries.isLast(index));
+      int block = findOrAddBlock(entries, index);
       long runId = entries.getRunId(index);
       if (block < 0) {
         continue;
@@ -149,22 +142,14 @@ final class BlockTable {
    * Keeps the expected blocks of {@code payload} that are not yet loaded, and takes its ownership.
    */
   void addBlocks(ReceivedBlocks payload) {
-    ByteBuffer view = payload.view;
-    receivedBytes += view.limit();
-    for (int index = 0; index < payload.validOffsets.size(); index++) {
-      int offset = payload.validOffsets.getInt(index);
-      int block =
-          findOrAddBlock(
-              BlockFormat.getAttemptId(view, offset),
-              BlockFormat.getPartition(view, offset),
-              BlockFormat.getSequence(view, offset),
-              BlockFormat.getPayloadLength(view, offset),
-              BlockFormat.isLast(view, offset));
+    receivedBytes += payload.view.limit();
+    for (int index = 0; index < payload.validBlocks.size(); index++) {
+      int block = findOrAddBlock(payload.validBlocks, index);
       if (block >= 0 && states[block] >= LOADED) {
         duplicateCount++;
       } else if (block >= 0) {
         payloads[block] = payload;
-        positions[block] = offset;
+        positions[block] = (int) payload.validBlocks.getRunId(index);
         payload.heldBlockCount++;
         setState(block, LOADED);
       }
@@ -295,9 +280,11 @@ final class BlockTable {
    * Returns -1 for a block that is not expected, or that contradicts what is known of it. So a
    * wrong index entry can fail a read, but never shorten it.
    */
-  private int findOrAddBlock(
-      long attemptId, int partition, int sequence, int payloadLength, boolean last) {
-    int stream = request.findStream(attemptId, partition);
+  private int findOrAddBlock(BlockIndex entries, int index) {
+    int stream = request.findStream(entries.getAttemptId(index), entries.getPartition(index));
+    int sequence = entries.getSequence(index);
+    int payloadLength = entries.getPayloadLength(index);
+    boolean last = entries.isLast(index);
     if (stream < 0
         || sequence < 0
         || sequence == UNKNOWN

@@ -2,16 +2,21 @@ package io.faro.client.read;
 
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockFormat;
+import io.faro.core.block.BlockIndex;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** The payload of one response, with the offsets of the blocks that match their checksums. */
+/** The payload of one response, with the headers of the blocks that match their checksums. */
 final class ReceivedBlocks {
   final ByteBuf buffer;
   final ByteBuffer view;
-  final IntArrayList validOffsets = new IntArrayList();
+
+  /**
+   * The headers of the valid blocks, with each block's offset as its run id. Reading this copy
+   * saves the client's loop a cache miss per block.
+   */
+  final BlockIndex validBlocks = new BlockIndex();
 
   /** Whether some bytes are not a valid block. A corrupt length also hides the blocks after it. */
   final boolean corrupt;
@@ -35,7 +40,13 @@ final class ReceivedBlocks {
         BlockFormat.isInBounds(view, offset, end);
         offset += BlockFormat.getBlockLength(view, offset)) {
       if (checksummer.isValid(offset, end)) {
-        validOffsets.add(offset);
+        validBlocks.add(
+            offset,
+            BlockFormat.getAttemptId(view, offset),
+            BlockFormat.getPartition(view, offset),
+            BlockFormat.getSequence(view, offset),
+            BlockFormat.getPayloadLength(view, offset),
+            BlockFormat.isLast(view, offset));
         validBytes += BlockFormat.getBlockLength(view, offset);
       }
     }

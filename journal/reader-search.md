@@ -1,0 +1,27 @@
+# How a reader finds blocks and declares loss
+
+## Problem
+
+Repair and decommission can put a block on any server, so a loss is certain only after all have
+answered. But 10,000 readers that wait out a restart must not each connect to 400 servers.
+
+## First version, and what was wrong with it
+
+It asked the hinted candidates, then two more, then one more every 10 s while a hinted one was down.
+Loss took two complete passes. The simulation and `faro-bench faults` found four defects:
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A false `DataLossException` within 80 ms | The only copy was corrupted in transit twice, once in each pass | A checksum failure is never evidence of loss. The server confirms by omitting the block |
+| A 5.5 s wait although a repaired copy existed | Repair accepts any of the first six live candidates; the reader asked five in all | Seven live candidates past the hint, at once |
+| A 20 s wait for a copy made during the wait | A server that had answered was not asked again | Those candidates are asked again every 0.2 to 4 s |
+| `DataUnavailableException` after 120 s for erased data | During 90 s waves some server is always down, so the second pass never ended | The second pass asks only the available servers; earlier answers of the others count |
+
+The second pass stays: without it, `findsBlocksThatMoveToAServerThatHasAlreadyAnswered` reports a false
+loss. A reader that waits 90 s in a cluster of 60 now asks at most 19 servers.
+
+## Not done
+
+Index requests are hedged after 0.4 s, and fetches are not. On a 5 MiB/s disk, one reader's 16 MiB of
+prefetch already takes 3 s, so a hedge would double the load of a fleet that is merely slow. A fetch on
+a hung disk therefore waits for the server's disk timeout.
