@@ -43,6 +43,13 @@ Only a server that fails to start outside a trial makes the supervisor ask the c
 - **`maintenance run` waited 30 minutes for a pod that could not start**, found by upgrading the Helm
   chart to a broken image. It now fails when the lock expires.
 
+## The runbook
+
+`docs/upgrading.md` was followed on a local cluster of 8 servers and 3 coordinators, from one commit to
+a later one: canary, resume, rollback, upgrade, finalize, rolling restart, and a restart under a lock.
+SIGTERM stood in for the reboot. `faro-bench record-load` ran throughout, with the older commit's
+client: 812 jobs, no violation, failed job or recomputed map, and a largest job delay of 0.69 s.
+
 ## Local clusters
 
 - **Ports.** A restarted node needs its port back, so ports lie below the ephemeral range. Concurrent

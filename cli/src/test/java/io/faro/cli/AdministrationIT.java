@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.faro.cli.local.LocalCluster;
-import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
+import io.faro.cli.support.Clusters;
 import io.faro.cli.support.TestApplication;
 import io.faro.client.FaroException;
 import java.nio.file.Files;
@@ -29,7 +29,7 @@ class AdministrationIT {
 
   @BeforeEach
   void startCluster() throws Exception {
-    cluster = LocalCluster.start(LocalClusterSpec.builder(directory).serverCount(3).build());
+    cluster = LocalCluster.start(Clusters.createSpec(directory).serverCount(3).build());
     application = new TestApplication(cluster.getClientProperties(), "nightly report");
     unread = application.writeShuffle();
   }

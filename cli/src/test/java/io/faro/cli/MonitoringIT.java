@@ -1,16 +1,18 @@
 package io.faro.cli;
 
+import static io.faro.cli.support.CommandResult.runAdmin;
 import static io.faro.cli.support.CommandResult.runProcess;
 import static io.faro.cli.support.Waits.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.faro.cli.local.LocalCluster;
-import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.local.PortReservations;
+import io.faro.cli.support.Clusters;
 import io.faro.cli.support.Http;
 import io.faro.cli.support.Programs;
 import io.faro.cli.support.TestApplication;
@@ -48,9 +50,10 @@ class MonitoringIT {
   static void startCluster() throws Exception {
     cluster =
         LocalCluster.start(
-            LocalClusterSpec.builder(directory.resolve("cluster"))
+            Clusters.createSpec(directory.resolve("cluster"))
                 .serverCount(3)
                 .coordinatorOption("dead-timeout", "3s")
+                .coordinatorOption("application-quota", "16m")
                 .build());
     monitorToken = Files.readString(cluster.getDirectory().getMonitorCredentialFile()).strip();
     application = new TestApplication(cluster.getClientProperties(), APPLICATION_NAME);
@@ -144,6 +147,25 @@ class MonitoringIT {
         .contains("<b>server-1</b>", "<b>server-3</b>", "<td>leader</td>", "<td>alice</td>")
         .contains("<td>&lt;img src=x onerror=alert(1)&gt; &amp; report</td>")
         .doesNotContain("<img");
+  }
+
+  @Test
+  void quotaStopsAndShowsOnlyTheApplicationThatExceedsIt() throws Exception {
+    try (TestApplication large = new TestApplication(cluster.getClientProperties(), "large")) {
+      await()
+          .untilAsserted(
+              () -> assertThatThrownBy(large::writeShuffle).hasMessageContaining("quota"));
+
+      application.verifyShuffle(application.writeShuffle());
+      await()
+          .untilAsserted(
+              () ->
+                  assertThat(runAdmin(cluster, "app list").output().lines())
+                      .filteredOn(line -> line.contains("over_quota"))
+                      .singleElement()
+                      .asString()
+                      .endsWith("large"));
+    }
   }
 
   private static Path writePrometheusFiles() throws IOException {

@@ -20,6 +20,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.support.Certificates;
+import io.faro.cli.support.Clusters;
 import io.faro.cli.support.Http;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Address;
@@ -98,7 +99,7 @@ class SecurityIT {
     certificates.writeIdentity(identityFile);
     Files.writeString(trustFile, certificates.certificatePem());
     LocalClusterSpec.Builder spec =
-        LocalClusterSpec.builder(directory.resolve("cluster")).serverCount(2).coordinatorCount(3);
+        Clusters.createSpec(directory.resolve("cluster")).serverCount(2).coordinatorCount(3);
     Map.of("trust", trustFile, "certificate", identityFile, "key", identityFile)
         .forEach(
             (name, file) ->

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.faro.cli.local.LocalCluster;
-import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.support.Builds;
+import io.faro.cli.support.Clusters;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Version;
 import io.faro.transport.proto.CoordinatorStatus;
@@ -116,10 +116,7 @@ class UpgradeIT {
 
   private LocalCluster startCluster(int coordinatorCount) throws Exception {
     return LocalCluster.start(
-        LocalClusterSpec.builder(directory)
-            .serverCount(3)
-            .coordinatorCount(coordinatorCount)
-            .build());
+        Clusters.createSpec(directory).serverCount(3).coordinatorCount(coordinatorCount).build());
   }
 
   private static List<String> getServerVersions(LocalCluster cluster) {

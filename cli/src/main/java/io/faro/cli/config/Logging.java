@@ -35,5 +35,7 @@ public final class Logging {
     root.addAppender(appender);
     root.setLevel(level.isGreaterOrEqual(Level.WARN) ? level : Level.WARN);
     context.getLogger("io.faro").setLevel(level);
+    // It warns every few seconds while a peer is down, which the coordinator reports once.
+    context.getLogger("org.apache.ratis.server.leader.LogAppender").setLevel(Level.ERROR);
   }
 }

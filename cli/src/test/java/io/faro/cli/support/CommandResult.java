@@ -51,6 +51,7 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
             .redirectOutput(outputFile.toFile())
             .redirectError(errorFile.toFile());
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+    builder.environment().put("FARO_JAVA_OPTS", Clusters.JVM_OPTION);
     Process process = builder.start();
     try {
       assertThat(process.waitFor(5, TimeUnit.MINUTES)).as("exit of %s", builder.command()).isTrue();
