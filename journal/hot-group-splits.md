@@ -24,6 +24,8 @@ within one shuffle cannot see: a shuffle of one or two groups, or several busy s
 
 ## Wrong guesses
 
+These were in the first draft, and were corrected by calculation before any run.
+
 - **"Twice as dirty as the fleet" as the overload test.** Write-behind leaves up to half of every busy
   buffer dirty, and one application may fill only 8/9, so it could never be met. The test is a
   difference of 35 points instead.

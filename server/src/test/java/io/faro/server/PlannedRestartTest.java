@@ -43,6 +43,22 @@ class PlannedRestartTest extends ClusterFixture {
   }
 
   @Test
+  void warmUpUsesTheHandlersAndLeavesOnlyTheRecoveredBlocks() {
+    cluster.startServers(1);
+    cluster.connect(1).push(REPLICATED_GROUP, 1);
+    long storedBytes = cluster.getStatus(1).storage().storedBytes();
+    cluster.stop(1);
+
+    cluster.start(1, cluster.getDirectory(1), WarmUp::start);
+
+    ServerStatus status = cluster.getStatus(1);
+    assertThat(status.requestCounts().get("push")).isPositive();
+    assertThat(status.counters().get(Counter.PUSHED_BYTES)).isZero();
+    assertThat(status.storage().storedBytes()).isEqualTo(storedBytes);
+    assertThat(cluster.connect(1).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
   void restartsAndServesWithoutACoordinator() {
     cluster.startServers(2);
     coordinator.close();

@@ -7,6 +7,7 @@ import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.BlockStore;
 import io.faro.storage.StorageSettings;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.KeyRing;
@@ -18,6 +19,7 @@ import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.RpcService;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,8 +27,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 
@@ -80,6 +84,13 @@ final class TestCluster implements AutoCloseable {
   }
 
   ShuffleServer start(int serverId, Path directory) {
+    return start(serverId, directory, (service, store) -> CompletableFuture.completedFuture(null));
+  }
+
+  ShuffleServer start(
+      int serverId,
+      Path directory,
+      BiFunction<RpcService, BlockStore, CompletableFuture<Void>> warmUp) {
     ServerSettings settings =
         ServerSettings.of(
             Integer.toString(serverId),
@@ -89,7 +100,7 @@ final class TestCluster implements AutoCloseable {
     Platform nodePlatform = new SystemPlatform();
     ControlledFiles files = new ControlledFiles();
     ShuffleServer server =
-        ShuffleServer.start(settings, nodePlatform, network, files, () -> keyRing).join();
+        ShuffleServer.start(settings, nodePlatform, network, files, () -> keyRing, warmUp).join();
     nodes.put(serverId, new Node(server, nodePlatform, files));
     server.getReadyFuture().orTimeout(1, TimeUnit.MINUTES).join();
     return server;
