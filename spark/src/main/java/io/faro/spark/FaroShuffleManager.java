@@ -7,7 +7,7 @@ import io.faro.spark.driver.FaroDriver;
 import io.faro.spark.read.FaroShuffleReader;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.ReadRange;
-import io.faro.spark.shuffle.SerializerCache;
+import io.faro.spark.shuffle.TaskSerializers;
 import io.faro.spark.shuffle.TaskShuffle;
 import io.faro.spark.write.FaroShuffleWriter;
 import java.io.IOException;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class FaroShuffleManager extends SortShuffleManager {
   private final SparkConf conf;
   private final Configuration options;
-  private final SerializerCache serializers = new SerializerCache();
+  private final TaskSerializers serializers = new TaskSerializers();
 
   // Spark constructs the manager before SparkEnv and the application id exist.
   private @Nullable FaroClient client;
