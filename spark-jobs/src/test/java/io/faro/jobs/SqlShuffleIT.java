@@ -81,6 +81,19 @@ class SqlShuffleIT {
                 .containsExactlyInAnyOrder(0, 200_000_000));
   }
 
+  @Test
+  void reportsDataSizeOfRows() {
+    spark.runApplication(
+        Map.of("spark.sql.adaptive.enabled", "false"),
+        (session, context) -> {
+          Dataset<Row> rows = session.sql("SELECT /*+ REPARTITION(3, id) */ id FROM range(1000)");
+          assertThat(rows.collectAsList()).hasSize(1000);
+          // A row has a null bitmap and one field, of 8 bytes each.
+          assertThat(rows.queryExecution().executedPlan().longMetric("dataSize").value())
+              .isEqualTo(16_000);
+        });
+  }
+
   private static String getFinalPlan(Dataset<Row> query) {
     return query.queryExecution().executedPlan().toString();
   }

@@ -56,8 +56,8 @@ class TpchIT {
   private static Serializable runQueries(
       SparkConf conf, List<String> tables, List<String> queries) {
     // Compiling whole stages would take longer than running them.
-conf.set("spark.sql.codegen.wholeStage", "false");
-// Every join shuffles.
+    conf.set("spark.sql.codegen.wholeStage", "false");
+    // Every join shuffles.
     conf.set("spark.sql.autoBroadcastJoinThreshold", "-1");
     conf.set("spark.sql.files.maxPartitionBytes", "2m");
     try (SparkSession session = SparkSession.builder().config(conf).getOrCreate()) {

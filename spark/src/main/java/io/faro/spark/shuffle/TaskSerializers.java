@@ -9,9 +9,9 @@ import org.apache.spark.serializer.Serializer;
 /**
  * Chooses the serializer of a task.
  *
- * <p>It shares one {@link KryoSerializer}, and thus its pool of Kryo instances, between a process's tasks
- * of a shuffle. Each task deserializes its own copy, whose first use takes milliseconds. Other
- * serializers may hold task state and are not shared. Thread-safe.
+ * <p>It shares one {@link KryoSerializer}, and thus its pool of Kryo instances, between a process's
+ * tasks of a shuffle. Each task deserializes its own copy, whose first use takes milliseconds.
+ * Other serializers may hold task state and are not shared. Thread-safe.
  */
 public final class TaskSerializers {
   private static final int MAX_SHUFFLE_COUNT = 64;
@@ -30,9 +30,9 @@ public final class TaskSerializers {
   public synchronized Serializer getSerializer(FaroShuffleHandle handle) {
     Serializer serializer = handle.dependency().serializer();
     if (serializer.getClass().getName().equals(RowSerializer.REPLACED_CLASS)) {
-return RowSerializer.replace(serializer);
-}
-if (serializer.getClass() != KryoSerializer.class) {
+      return RowSerializer.replace(serializer);
+    }
+    if (serializer.getClass() != KryoSerializer.class) {
       return serializer;
     }
     Key key = new Key(handle.shuffleId(), Thread.currentThread().getContextClassLoader());

@@ -39,6 +39,8 @@ final class RecordWriter extends MemoryConsumer {
   private int streamCapacity = STREAMS_PER_RESERVATION;
   private long drainCountAtRestart;
   private long peakMemoryBytes;
+
+  /** True during a write, and permanently after a failed one. */
   private boolean writing;
 
   RecordWriter(
@@ -59,8 +61,7 @@ final class RecordWriter extends MemoryConsumer {
   }
 
   void writeRecord(int partition, Object key, Object value) throws IOException {
-    // Stays true after a failure, so that a partial record is never emitted by spill.
-    writing = true;
+    beginWriting();
     SerializationStream stream = streams[relocatable ? 0 : partition];
     if (stream == null) {
       stream = openStream(partition);
@@ -92,8 +93,16 @@ final class RecordWriter extends MemoryConsumer {
 
   /** Emits all records. */
   void finish() throws IOException {
-    writing = true;
+    beginWriting();
     drain(true);
+  }
+
+  /** Some Spark operators catch the failure of a spill, after which the output is incomplete. */
+  private void beginWriting() throws IOException {
+    if (writing) {
+      throw new IOException("an earlier write of this map attempt has failed");
+    }
+    writing = true;
   }
 
   private void drain(boolean last) throws IOException {

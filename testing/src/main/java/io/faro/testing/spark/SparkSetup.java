@@ -1,5 +1,6 @@
 package io.faro.testing.spark;
 
+import io.faro.cli.local.SparkProperties;
 import io.faro.core.Hashing;
 import java.io.File;
 import java.io.IOException;
@@ -64,11 +65,7 @@ public final class SparkSetup {
 
   /** Adds Faro's plugin, with the options of a Faro client. */
   public SparkSetup addFaroPlugin(Map<String, String> clientOptions) {
-    setProperty("spark.shuffle.manager", "io.faro.spark.FaroShuffleManager");
-    setProperty("spark.shuffle.sort.io.plugin.class", "io.faro.spark.FaroShuffleDataIO");
-    setProperty("spark.shuffle.reduceLocality.enabled", "false");
-    setProperty("spark.sql.adaptive.localShuffleReader.enabled", "false");
-    clientOptions.forEach((key, value) -> setProperty("spark.faro." + key, value));
+    SparkProperties.create(clientOptions).forEach(this::setProperty);
     return addClassPath(getProjectDirectory().resolve("spark/target/faro-spark.jar"));
   }
 
