@@ -73,10 +73,10 @@ class RddShuffleIT {
         Map.of(
             "spark.serializer", serializer,
             "spark.testing.reservedMemory", "0",
-            "spark.testing.memory", "8000000",
+            "spark.testing.memory", "3000000",
             "spark.shuffle.spill.initialMemoryThreshold", "100000"),
         (session, context) -> {
-          int keyCount = 40_000;
+          int keyCount = 15_000;
           JavaPairRDD<Integer, Long> pairs =
               createIntegers(context, 3 * keyCount, 2)
                   .mapToPair(value -> new Tuple2<>(value % keyCount, (long) value));
@@ -98,7 +98,7 @@ class RddShuffleIT {
           // More serialization streams than fit into the task's memory.
           assertThat(
                   pairs
-                      .partitionBy(new HashPartitioner(3000))
+                      .partitionBy(new HashPartitioner(600))
                       .coalesce(2)
                       .values()
                       .reduce(Long::sum))

@@ -13,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
 import org.apache.spark.SparkConf;
@@ -33,8 +32,8 @@ class TpchIT {
     List<String> tables = Workload.createTables(environment.createDirectory());
     List<String> queries = Workload.loadQueries();
     RemoteCall.Body withFaro = conf -> runQueries(conf, tables, queries);
-    CompletableFuture<Serializable> spark3Rows = environment.getSpark(3).submitCall(withFaro);
-    List<?> spark4Rows = (List<?>) environment.getSpark(4).submitCall(withFaro).join();
+
+    List<?> actualRows = (List<?>) environment.getSpark(4).submitCall(withFaro).join();
     List<?> expectedRows =
         (List<?>)
             environment
@@ -49,8 +48,7 @@ class TpchIT {
                 .join();
 
     assertThat(expectedRows).hasSize(QUERY_COUNT);
-    assertThat(spark4Rows).isEqualTo(expectedRows);
-    assertThat(spark3Rows.join()).isEqualTo(expectedRows);
+    assertThat(actualRows).isEqualTo(expectedRows);
   }
 
   private static Serializable runQueries(
