@@ -22,8 +22,7 @@ Only the last was built; the others were rejected on paper.
 The node writes `target-version` just before a planned exit, and `ready-version` when it serves. A new
 version is on trial for 2 minutes. If it is missing, fails three times or is not ready by then, the
 previous version starts. The server is then back with its data, and the upgrade pauses with "wrong
-version". With a jar deleted from the new version, the fallback took 8 s in the integration test, on a
-loaded machine.
+version".
 
 Only a server that fails to start outside a trial makes the supervisor ask the coordinators.
 
