@@ -133,8 +133,7 @@ final class BlockLoader {
     }
     ByteBuffer target = output.duplicate().position(start);
     memory.forEachExtent(
-        selection::getEntryIndex,
-        selection.size(),
+        selection,
         (offset, length) -> {
           memory.bytes.read(offset, target, target.position(), length);
           target.position(target.position() + length);

@@ -5,69 +5,62 @@ import io.faro.storage.format.RunSummary;
 import java.nio.ByteBuffer;
 
 /**
- * Sorts the blocks of a buffered run, which nothing else may access meanwhile.
+ * Sorts the blocks of a buffered run, which nothing else may write meanwhile.
  *
  * <p>Large blocks stay in arrival order, and only their headers are sorted. Small blocks are also
- * sorted in place within windows that fit the CPU cache. A partition's blocks then form a few long
- * extents, so that flushes and reads do not wait for memory once per block
- * (journal/storage-performance.md).
+ * copied into index order, so that flushes and reads do not wait for memory once per block
+ * (journal/data-path.md).
  */
 public final class RunSorter {
-  private static final int WINDOW_BYTES = 1 << 20;
-  private static final int MAX_MOVED_BLOCK_BYTES = 2048;
+  /** Headers are scanned in a copy of this size, because a bulk copy hides the memory latency. */
+  private static final int WINDOW_BYTES = 64 << 10;
+
+  private static final int MAX_SMALL_BLOCK_BYTES = 2048;
 
   private RunSorter() {}
 
+  /** Returns whether {@link #copySorted} costs less than reading the blocks in arrival order. */
+  public static boolean hasSmallBlocks(RunSummary summary) {
+    return summary.dataBytes() / summary.blockCount() <= MAX_SMALL_BLOCK_BYTES;
+  }
+
   /** Returns the headers of the blocks at the start of {@code blocks}, in index order. */
-  public static HeaderTable sort(PagedBytes blocks, RunSummary summary) {
-    boolean small = summary.dataBytes() / summary.blockCount() <= MAX_MOVED_BLOCK_BYTES;
+  public static HeaderTable sortHeaders(PagedBytes blocks, RunSummary summary) {
     ByteBuffer window =
         ByteBuffer.allocate(
-            small ? Math.min(WINDOW_BYTES, summary.dataBytes()) : BlockFormat.HEADER_BYTES);
-    HeaderTable windowHeaders =
-        new HeaderTable(
-            summary, Math.min(summary.blockCount(), window.capacity() / BlockFormat.HEADER_BYTES));
-    HeaderTable headers = new HeaderTable(summary, summary.blockCount());
+            hasSmallBlocks(summary)
+                ? Math.min(WINDOW_BYTES, summary.dataBytes())
+                : BlockFormat.HEADER_BYTES);
+    HeaderTable headers = new HeaderTable(summary);
     for (int offset = 0; offset < summary.dataBytes(); ) {
       int windowBytes = Math.min(window.capacity(), summary.dataBytes() - offset);
       blocks.read(offset, window, 0, windowBytes);
-      readHeaders(window, windowBytes, windowHeaders);
-      if (windowHeaders.size() == 0) {
-        headers.add(window, 0, offset);
-        offset += BlockFormat.getBlockLength(window, 0);
-      } else {
-        windowHeaders.sort();
-        offset = writeBack(window, windowHeaders, blocks, offset, headers);
-      }
+      offset += scanWindow(window, windowBytes, offset, headers);
     }
     headers.sort();
     return headers;
   }
 
-  /** Lists the blocks that lie wholly within the window. */
-  private static void readHeaders(ByteBuffer window, int windowBytes, HeaderTable windowHeaders) {
-    windowHeaders.clear();
-    int offset = 0;
-    while (BlockFormat.isInBounds(window, offset, windowBytes)) {
-      windowHeaders.add(window, offset, offset);
-      offset += BlockFormat.getBlockLength(window, offset);
+  /**
+   * Copies the blocks of {@code source} to the start of {@code destination} in index order. It
+   * reads sequentially and scatters the writes, whose cache misses overlap, unlike those of reads.
+   */
+  public static void copySorted(PagedBytes source, HeaderTable headers, PagedBytes destination) {
+    int sourceOffset = 0;
+    for (long target : headers.computeSortedLocations()) {
+      int length = (int) target;
+      source.copyTo(sourceOffset, destination, (int) (target >>> Integer.SIZE), length);
+      sourceOffset += length;
     }
   }
 
-  /** Writes the window's blocks in sorted order from {@code start}, and returns their end. */
-  private static int writeBack(
-      ByteBuffer window,
-      HeaderTable windowHeaders,
-      PagedBytes blocks,
-      int start,
-      HeaderTable headers) {
-    int offset = start;
-    for (int index = 0; index < windowHeaders.size(); index++) {
-      int windowOffset = windowHeaders.getOffset(index);
-      int length = windowHeaders.getLength(index);
-      blocks.write(offset, window, windowOffset, length);
-      headers.add(window, windowOffset, offset);
-      offset += length;
+  /** Adds the headers that lie wholly within the window, and returns the bytes of their blocks. */
+  private static int scanWindow(
+      ByteBuffer window, int windowBytes, int windowOffset, HeaderTable headers) {
+    int offset = 0;
+    while (offset <= windowBytes - BlockFormat.HEADER_BYTES) {
+      headers.add(window, offset, windowOffset + offset);
+      offset += BlockFormat.getBlockLength(window, offset);
     }
     return offset;
   }
