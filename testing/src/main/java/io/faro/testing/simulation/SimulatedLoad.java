@@ -21,11 +21,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
-/** Recorded jobs that arrive at random in two applications, and run on three executors. */
+/** Recorded jobs that arrive at random in two applications, and run on simulated executors. */
 final class SimulatedLoad {
-  static final List<String> EXECUTOR_NAMES = List.of("executor0", "executor1", "executor2");
-
+  private static final int MIN_EXECUTORS = 3;
+  private static final int SERVERS_PER_EXECUTOR = 2;
   private static final int MAX_JOBS_PER_SERVER = 2;
 
   private final SimulatedCluster cluster;
@@ -43,7 +44,11 @@ final class SimulatedLoad {
     this.cluster = cluster;
     this.random = cluster.random;
     this.durabilities = durabilities;
-    List<RecordingClient> clients = EXECUTOR_NAMES.stream().map(this::startExecutor).toList();
+    int executorCount = Math.max(MIN_EXECUTORS, cluster.getServers().size() / SERVERS_PER_EXECUTOR);
+    List<RecordingClient> clients =
+        IntStream.range(0, executorCount)
+            .mapToObj(index -> startExecutor("executor" + index))
+            .toList();
     SimulatedProcess driver = new SimulatedProcess(cluster.scheduler, "driver");
     this.context = new JobContext(driver, driver.newEventLoop("jobs"), clients, history);
     for (Durability durability : durabilities) {

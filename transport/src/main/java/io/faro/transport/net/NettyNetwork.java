@@ -56,6 +56,9 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
+    if (group.isShuttingDown()) {
+      return;
+    }
     Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
     channel.config().setAllocator(allocator);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
