@@ -20,7 +20,7 @@ import java.util.function.ToDoubleFunction;
 
 /** Brings each server's buffer to a given dirty fraction, with jobs that are read later. */
 final class BufferFiller {
-  /** The highest target. Above it, a push would wait for a flush while other buffers drain. */
+  /** The highest target. Servers slow large pushes down from about 90%. */
   static final double MAX_DIRTY_FRACTION = 0.97;
 
   /** A flush frees 1/16 of a buffer at once, so no server stays closer to its target. */

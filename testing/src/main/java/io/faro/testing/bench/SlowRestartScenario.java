@@ -38,12 +38,21 @@ public final class SlowRestartScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(SlowRestartScenario.class);
   private static final int JOB_COUNT = 90;
   private static final double DROP_PROBABILITY = 0.05;
+
+  /** Flow control keeps a whole fleet from getting fuller. */
+  private static final double DIRTY_FRACTION = 0.89;
+
+  /** Flushes that share of a 256 MiB buffer in 50 s. */
+  private static final String DISK_BANDWIDTH = "4400k";
+
   private static final double MIN_FLUSH_SECONDS = 45;
   private static final double READ_WAIT_MARGIN_SECONDS = 5;
 
   @Mixin
   private ClusterOptions clusterOptions =
-      ClusterOptions.ofSmallProfile(20).withRestartDelay(Duration.ofSeconds(90));
+      ClusterOptions.ofSmallProfile(20)
+          .withDiskBandwidth(DISK_BANDWIDTH)
+          .withRestartDelay(Duration.ofSeconds(90));
 
   @Override
   protected void runScenario(Report report) throws Exception {
@@ -59,7 +68,7 @@ public final class SlowRestartScenario extends Scenario {
           workloads.stream().mapToLong(workload -> workload.countDuplicates(cluster)).sum();
       report.put("duplicates_stored", duplicateCount).expectAtLeast(1);
       BufferFiller filler = new BufferFiller(cluster, fillEngine, seed);
-      filler.fillBuffers(server -> BufferFiller.MAX_DIRTY_FRACTION);
+      filler.fillBuffers(server -> DIRTY_FRACTION);
 
       LOG.info("Sending SIGTERM to every server");
       long startNanos = System.nanoTime();
@@ -71,7 +80,7 @@ public final class SlowRestartScenario extends Scenario {
         workloads.forEach(Workload::startRead);
         Thread.sleep(1000);
       }
-      report.put("flush_s", flushSeconds.join()).expectAtLeast(MIN_FLUSH_SECONDS);
+      report.put("flush_s", flushSeconds.join().doubleValue()).expectAtLeast(MIN_FLUSH_SECONDS);
       workloads.forEach(Workload::startRemainingReads);
 
       double maxWaitSeconds = 0;

@@ -72,6 +72,8 @@ public final class SplitStormScenario extends Scenario {
       ServerStatus drainingServer = wave.getServers().get(0);
       List<CompletableFuture<JobRecord>> runs = startJobs(cluster, engine, drainingServer);
       Thread.sleep(SIGNAL_DELAY_MILLIS);
+      report.put("warm_up_max_write_redirect_s", engine.getRecorder().getMaxWriteRedirectSeconds());
+      engine.getRecorder().resetLongestWaits();
 
       report.put(
           "connections", cluster.callServer(drainingServer, Methods.GET_LOAD).getConnectionCount());

@@ -80,6 +80,12 @@ public final class ClusterOptions {
     return new ClusterOptions(serverCount, bufferSize, "0");
   }
 
+  /** Changes the default disk throttle, a size per second such as {@code 5m}. */
+  public ClusterOptions withDiskBandwidth(String bandwidth) {
+    diskBandwidth = bandwidth;
+    return this;
+  }
+
   /** Changes the default restart delay. */
   public ClusterOptions withRestartDelay(Duration delay) {
     restartDelay = delay;

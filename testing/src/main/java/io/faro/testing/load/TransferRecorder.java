@@ -51,6 +51,10 @@ public final class TransferRecorder implements ClientListener {
     maxReadWaitNanos.set(0);
   }
 
+  public double getMaxWriteRedirectSeconds() {
+    return maxWriteRedirectNanos.get() / 1e9;
+  }
+
   public int getOpenAttemptCount() {
     return openAttemptCount.get();
   }
@@ -74,7 +78,7 @@ public final class TransferRecorder implements ClientListener {
   TransferStatistics getStatistics(ShuffleKey shuffle) {
     return groupsByShuffle
         .getOrDefault(shuffle, new GroupTable())
-        .toStatistics(maxWriteRedirectNanos.get() / 1e9, maxReadWaitNanos.get() / 1e9);
+        .toStatistics(getMaxWriteRedirectSeconds(), maxReadWaitNanos.get() / 1e9);
   }
 
   void addShuffle(ShuffleKey shuffle) {
