@@ -29,8 +29,8 @@ violations. Each was fixed in the system, and seeds 1 and 2 then passed with the
 | A replicated read waited 19.9 s | `network_bit_flips`, then `power_loss`, seed 2 | Diagnosed from the code: a flipped header length made a server wait for bytes, while keepalives hid the stall. The reader did not ask again the servers that repair had filled meanwhile. | The frame prefix has its own checksum; a waiting reader repeats its requests |
 | Blocks could keep one copy without any repair | Review only | Clients still write to a server that only the coordinators cannot reach. Its later loss did not change the cluster map. | Holders recheck the groups that grew beside a dead candidate |
 
-Reported and left as documented limits: a fetch from a hung disk is not hedged; blocks on a failed disk
-count as absent; nothing scrubs the disks.
+Also reported: a fetch waited 20 s for a hung disk, and blocks on a failed disk counted as absent. Both are
+fixed ([reader-search.md](reader-search.md)). That nothing scrubs the disks is a documented limit.
 
 The check itself had one weakness. It excused the losses of every job that overlapped an erasure *or its
 recovery*, and so missed the skipped `fsync` below when a power loss followed an erasure. A fault now

@@ -20,8 +20,17 @@ Loss took two complete passes. The simulation and `faro-bench faults` found four
 The second pass stays: without it, `findsBlocksThatMoveToAServerThatHasAlreadyAnswered` reports a false
 loss. A reader that waits 90 s in a cluster of 60 now asks at most 19 servers.
 
-## Not done
+## Unavailable disks
 
 Index requests are hedged after 0.4 s, and fetches are not. On a 5 MiB/s disk, one reader's 16 MiB of
-prefetch already takes 3 s, so a hedge would double the load of a fleet that is merely slow. A fetch on
-a hung disk therefore waits for the server's disk timeout.
+prefetch already takes 3 s, so a hedge would double the load of a fleet that is merely slow. At first, a
+fetch on a hung disk therefore waited for the server's disk timeout of 20 s.
+
+Only the server can tell a queue from a stall. It now cancels the reads of a disk on which one read call
+has taken 2 s, so the work moves to the other replica and is not duplicated. Cancelling unconditionally
+would starve the reader of a slow only copy. So the request asks for it (`fail_on_stall`), and a read
+stops asking 2 s after its first failure at that server.
+
+A server also used to omit the blocks of a failed disk silently, which turned a transient fault into a
+`DataLossException`. Its answer is now marked incomplete, and does not count towards a loss. The cost is
+that data on a disk that never recovers is reported only after `read.timeout`.

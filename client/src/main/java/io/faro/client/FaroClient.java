@@ -189,7 +189,7 @@ public final class FaroClient implements AutoCloseable {
           }
         };
     LeasedApplication application =
-        new LeasedApplication(context, coordinators, credential, response.getLease(), owner);
+        new LeasedApplication(context, coordinators, credential, response, owner);
     session.addUser(new CompletableFuture<>(), application::abandon);
     return application;
   }

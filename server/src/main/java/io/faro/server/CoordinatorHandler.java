@@ -123,7 +123,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
 
   @Override
   public void onRefused(RpcException failure) {
-    LOG.error("Stopping, because the cluster refuses this server: {}", failure.getMessage());
+    LOG.error("Stopping, because the cluster has removed this server: {}", failure.getMessage());
     refusal = Failures.describe(failure);
     drain.requestExit();
   }

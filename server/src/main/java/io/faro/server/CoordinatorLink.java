@@ -35,7 +35,7 @@ final class CoordinatorLink {
 
     void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response);
 
-    /** The cluster has removed this server, or it is of another cluster. Nothing more is sent. */
+    /** Its own cluster has removed or replaced this server. Nothing more is sent. */
     void onRefused(RpcException refusal);
   }
 
@@ -51,6 +51,7 @@ final class CoordinatorLink {
   private boolean resendAtOnce;
   private boolean inventoryRequested;
   private boolean reachable = true;
+  private String loggedRefusal = "";
 
   CoordinatorLink(RpcClient client, EventLoop loop, ServerSettings settings, Handler handler) {
     this.loop = loop;
@@ -144,6 +145,7 @@ final class CoordinatorLink {
       onFailure(RpcException.from(failure));
     } else if (running && !reachable) {
       reachable = true;
+      loggedRefusal = "";
       LOG.info("The coordinator at {} answers again", coordinator.getLeaderAddress());
     }
     if (!running) {
@@ -156,11 +158,18 @@ final class CoordinatorLink {
   }
 
   private void onFailure(RpcException failure) {
-    if (failure.getCode() == ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
+    if (failure.getCode() == ErrorCode.ERROR_CODE_SERVER_REMOVED) {
       close();
       handler.onRefused(failure);
     } else if (failure.getCode() == ErrorCode.ERROR_CODE_NOT_FOUND && registered) {
       registered = false;
+    } else if (failure.getCode() == ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
+      reachable = false;
+      String cause = failure.getError().getMessage();
+      if (!cause.equals(loggedRefusal)) {
+        loggedRefusal = cause;
+        LOG.error("The coordinators refuse this server, which keeps running: {}", cause);
+      }
     } else {
       // The call has already backed off for its whole timeout.
       resendAtOnce |= failure.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE;

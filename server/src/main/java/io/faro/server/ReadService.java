@@ -76,7 +76,7 @@ final class ReadService {
         call,
         shuffle,
         query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
-        () -> store.locate(query).thenApply(ReadService::toReply));
+        () -> store.locate(query, request.getFailOnStall()).thenApply(ReadService::toReply));
   }
 
   void fetch(Call<FetchRequest, FetchResponse> call) {
@@ -89,7 +89,7 @@ final class ReadService {
         sumBlockBytes(entries),
         () ->
             store
-                .fetch(shuffle, entries)
+                .fetch(shuffle, entries, request.getFailOnStall())
                 .thenApply(blocks -> new Reply<>(FetchResponse.getDefaultInstance(), blocks)));
   }
 
@@ -157,6 +157,7 @@ final class ReadService {
         LocateResponse.newBuilder()
             .setBlockIndex(UnsafeByteOperations.unsafeWrap(result.entries().encode()))
             .setNextCursor(result.nextCursor())
+            .setIncomplete(result.incomplete())
             .build(),
         result.inlineBlocks());
   }

@@ -32,6 +32,8 @@ final class FakeCoordinator implements AutoCloseable {
   private final RpcServer server;
   private final Address address;
   private long mapVersion;
+  private boolean servesOtherCluster;
+  private int refusalCount;
 
   FakeCoordinator(Platform platform, Network network, KeyRing keyRing) throws IOException {
     RpcService service =
@@ -62,6 +64,14 @@ final class FakeCoordinator implements AutoCloseable {
     mapVersion++;
   }
 
+  synchronized void setServesOtherCluster(boolean value) {
+    servesOtherCluster = value;
+  }
+
+  synchronized int getRefusalCount() {
+    return refusalCount;
+  }
+
   synchronized RegisterServerRequest getRegistration(int serverId) {
     return registrations.get(serverId);
   }
@@ -86,6 +96,13 @@ final class FakeCoordinator implements AutoCloseable {
   private synchronized void register(Call<RegisterServerRequest, RegisterServerResponse> call) {
     RegisterServerRequest request = call.getRequest();
     int serverId = Integer.parseInt(request.getName());
+    if (servesOtherCluster) {
+      refusalCount++;
+      throw new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "another cluster");
+    }
+    if (registrations.containsKey(serverId) && !members.containsKey(serverId)) {
+      throw new RpcException(ErrorCode.ERROR_CODE_SERVER_REMOVED, "the server was removed");
+    }
     RegisterServerRequest previous = registrations.put(serverId, request);
     long repairEpoch = previous == null ? 0 : members.get(serverId).repairEpoch();
     if (previous != null && previous.getIncarnation() != request.getRecoveredIncarnation()) {
@@ -102,8 +119,8 @@ final class FakeCoordinator implements AutoCloseable {
     HeartbeatRequest request = call.getRequest();
     int serverId = request.getServerId();
     Member member = members.get(serverId);
-    if (member == null) {
-      throw new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the server was removed");
+    if (member == null || servesOtherCluster) {
+      throw new RpcException(ErrorCode.ERROR_CODE_NOT_FOUND, "the server is not registered");
     }
     if (request.getLossCount() > getHeartbeat(serverId).getLossCount()) {
       putMember(

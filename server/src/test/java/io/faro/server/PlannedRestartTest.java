@@ -35,6 +35,7 @@ class PlannedRestartTest extends ClusterFixture {
     assertThat(cluster.awaitTermination(1)).isEqualTo(new Termination("2.0", ""));
     waitUntil(() -> client.notices().contains(ServerPhase.SERVER_PHASE_RESTARTING));
     cluster.start(1);
+    waitUntil(() -> coordinator.getRegistration(1).getIncarnation() != incarnation);
     waitUntil(() -> coordinator.knowsCurrentMap(1));
     assertThat(coordinator.getRegistration(1).getRecoveredIncarnation()).isEqualTo(incarnation);
     // The order is still in each heartbeat response, and names the previous incarnation.
@@ -151,6 +152,20 @@ class PlannedRestartTest extends ClusterFixture {
     coordinator.remove(1);
 
     assertThat(cluster.awaitTermination(1).refusal()).isEqualTo("the server was removed");
+  }
+
+  @Test
+  void serverKeepsServingWhileTheCoordinatorsBelongToAnotherCluster() {
+    cluster.startServers(1);
+
+    coordinator.setServesOtherCluster(true);
+    waitUntil(() -> coordinator.getRefusalCount() >= 2);
+
+    cluster.connect(1).push(REPLICATED_GROUP, 1);
+    assertThat(cluster.connect(1).readAttempts()).containsExactly(1L);
+    assertThat(cluster.getStatus(1).coordinatorReachable()).isFalse();
+    coordinator.setServesOtherCluster(false);
+    waitUntil(() -> cluster.getStatus(1).coordinatorReachable());
   }
 
   private void orderDrain(DrainOrder.Builder order) {

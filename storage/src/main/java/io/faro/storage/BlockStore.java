@@ -60,13 +60,23 @@ public interface BlockStore extends AutoCloseable {
   AppendResult append(long applicationId, List<Slice> slices, ByteBuffer payload, boolean sync);
 
   /** Returns one page of the readable blocks that match {@code query}. */
-  CompletableFuture<LocateResult> locate(LocateQuery query);
+  default CompletableFuture<LocateResult> locate(LocateQuery query) {
+    return locate(query, false);
+  }
+
+  /** With {@code failOnStall}, fails instead of waiting for a disk on which a read has stalled. */
+  CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall);
 
   /**
    * Returns those of {@code entries} that are readable, in any order. The caller releases the
    * buffer. Blocks from disk are verified; corrupt ones are omitted and reported to the listener.
    */
-  CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries);
+  default CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries) {
+    return fetch(shuffle, entries, false);
+  }
+
+  /** With {@code failOnStall}, fails instead of waiting for a disk on which a read has stalled. */
+  CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries, boolean failOnStall);
 
   /** Verifies {@code entries}, also in memory, and treats corrupt ones as {@link #fetch} does. */
   CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries);

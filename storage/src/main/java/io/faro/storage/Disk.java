@@ -28,6 +28,9 @@ final class Disk {
   private static final long MAX_RESERVE_BYTES = 1 << 30;
   private static final int TICKS_PER_PROBE = 20;
 
+  /** A read is stalled after this many maintenance intervals, which is 2 s by default. */
+  private static final int READ_STALL_TICKS = 4;
+
   final Path directory;
   final DiskIo io;
   final BandwidthMeter bandwidth;
@@ -121,6 +124,7 @@ final class Disk {
     boolean timedOut =
         io.advanceTick()
             > Math.max(1, settings.diskTimeout().dividedBy(settings.maintenanceInterval()));
+    context.lock.defer(io.detectReadStall(READ_STALL_TICKS));
     if (timedOut && !hung) {
       String reason = "has not completed an operation within " + settings.diskTimeout();
       LOG.warn("Data directory {} {}", directory, reason);

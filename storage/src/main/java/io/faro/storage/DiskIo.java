@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,8 +52,10 @@ final class DiskIo {
 
   private static final class Call {
     final long startTick;
+    final boolean writing;
 
-    Call(long startTick) {
+    Call(long startTick, boolean writing) {
+      this.writing = writing;
       this.startTick = startTick;
     }
   }
@@ -68,6 +71,7 @@ final class DiskIo {
   private final FailureHandler failureHandler;
   private final Set<Call> calls = new LinkedHashSet<>();
   private final Set<Task<?>> pendingTasks = new LinkedHashSet<>();
+  private final Set<Task<?>> stallSensitiveTasks = new LinkedHashSet<>();
   private long tick;
   private @Nullable StorageException rejection;
   private boolean closed;
@@ -109,12 +113,36 @@ final class DiskIo {
     return calls.isEmpty() ? 0 : tick - calls.iterator().next().startTick;
   }
 
+  /** Lets {@link #detectReadStall} fail the result of {@code task} while it is pending. */
+  synchronized void failOnReadStall(Task<?> task) {
+    if (pendingTasks.contains(task)) {
+      stallSensitiveTasks.add(task);
+    }
+  }
+
+  /**
+   * Returns an action that fails the tasks given to {@link #failOnReadStall}, if a read in progress
+   * is older than {@code maxAgeTicks}. Those that are still queued then never read the disk.
+   */
+  synchronized Runnable detectReadStall(long maxAgeTicks) {
+    if (calls.stream().noneMatch(call -> !call.writing && tick - call.startTick > maxAgeTicks)) {
+      return () -> {};
+    }
+    StorageException failure =
+        new StorageException(
+            "data directory " + directory + " has a stalled read", new TimeoutException());
+    List<Task<?>> tasks = List.copyOf(stallSensitiveTasks);
+    tasks.forEach(this::removePending);
+    return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
+  }
+
   /** Rejects work until {@link #accept}, and returns the action that fails the pending results. */
   synchronized Runnable reject(String reason) {
     StorageException failure = new StorageException("data directory " + directory + " " + reason);
     rejection = failure;
     List<Task<?>> tasks = List.copyOf(pendingTasks);
     pendingTasks.clear();
+    stallSensitiveTasks.clear();
     return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
   }
 
@@ -225,6 +253,7 @@ final class DiskIo {
 
   private synchronized void removePending(Task<?> task) {
     pendingTasks.remove(task);
+    stallSensitiveTasks.remove(task);
   }
 
   private void run(boolean writing, Action action) throws IOException {
@@ -237,7 +266,7 @@ final class DiskIo {
       if (closed) {
         throw new IOException("the store is closed");
       }
-      call = new Call(tick);
+      call = new Call(tick, writing);
       calls.add(call);
     }
     try {

@@ -46,6 +46,11 @@ final class DiskSet {
     return identity;
   }
 
+  /** Returns whether a disk that was in use is absent, and was neither replaced nor drained. */
+  boolean hasMissingDisk() {
+    return disks.stream().anyMatch(disk -> disk.id != 0 && !disk.attached && !disk.draining);
+  }
+
   long getAdmissibleBytes() {
     long byteCount = 0;
     for (Disk disk : disks) {

@@ -45,7 +45,7 @@ public final class LocalBlockStore implements BlockStore {
     checkpointer = new Checkpointer(context, catalog, disks, flusher);
     compactor = new Compactor(context, disks, writer, checkpointer);
     appender = new Appender(context, catalog, buffer, flusher, checkpointer);
-    reader = new Reader(context, catalog, buffer);
+    reader = new Reader(context, catalog, buffer, disks);
     recovery = new Recovery(context, catalog, disks, checkpointer);
   }
 
@@ -136,20 +136,21 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public CompletableFuture<LocateResult> locate(LocateQuery query) {
-    return closed ? failClosed() : reader.locate(query);
+  public CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall) {
+    return closed ? failClosed() : reader.locate(query, failOnStall);
   }
 
   @Override
-  public CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries) {
-    return closed ? failClosed() : reader.fetch(shuffle, entries, false);
+  public CompletableFuture<ByteBuf> fetch(
+      ShuffleKey shuffle, BlockIndex entries, boolean failOnStall) {
+    return closed ? failClosed() : reader.fetch(shuffle, entries, false, failOnStall);
   }
 
   @Override
   public CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries) {
     return closed
         ? failClosed()
-        : reader.fetch(shuffle, entries, true).thenAccept(ByteBuf::release);
+        : reader.fetch(shuffle, entries, true, false).thenAccept(ByteBuf::release);
   }
 
   @Override

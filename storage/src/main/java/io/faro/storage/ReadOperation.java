@@ -30,11 +30,14 @@ final class ReadOperation {
   private final RunBuffer buffer;
   private final IndexCache cache;
   private final List<PinnedRun> pins = new ArrayList<>();
+  private final boolean failOnStall;
+  private volatile boolean skippedUnavailableRun;
 
-  ReadOperation(StoreContext context, RunBuffer buffer, IndexCache cache) {
+  ReadOperation(StoreContext context, RunBuffer buffer, IndexCache cache, boolean failOnStall) {
     this.context = context;
     this.buffer = buffer;
     this.cache = cache;
+    this.failOnStall = failOnStall;
   }
 
   /** Pins those of {@code runs} that are readable. Call it with the store lock held. */
@@ -43,10 +46,17 @@ final class ReadOperation {
     for (Run run : runs) {
       if (!run.unreadable) {
         added.add(PinnedRun.pin(run, buffer));
+      } else if (run.isUnavailable()) {
+        skippedUnavailableRun = true;
       }
     }
     pins.addAll(added);
     return added;
+  }
+
+  /** Returns whether a failed or hung disk has hidden a run. Call it with the store lock held. */
+  boolean hasSkippedUnavailableRun() {
+    return skippedUnavailableRun || pins.stream().anyMatch(pin -> pin.run().isUnavailable());
   }
 
   void unpin() {
@@ -140,10 +150,11 @@ final class ReadOperation {
             results.forEach(result -> result.thenAccept(discard));
             throw failure;
           }
+          skippedUnavailableRun = true;
         });
   }
 
-  private static <R> CompletableFuture<R> submit(
+  private <R> CompletableFuture<R> submit(
       Disk disk, Function<SegmentFiles, R> work, Consumer<R> discard) {
     DiskIo.Task<R> task =
         disk.io.submit(
@@ -153,6 +164,9 @@ final class ReadOperation {
                 return work.apply(files);
               }
             });
+    if (failOnStall) {
+      disk.io.failOnReadStall(task);
+    }
     return task.result()
         .whenComplete(
             (ignored, failure) -> {

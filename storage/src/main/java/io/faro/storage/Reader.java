@@ -29,23 +29,25 @@ final class Reader {
   private final StoreContext context;
   private final Catalog catalog;
   private final RunBuffer buffer;
+  private final DiskSet disks;
   private final IndexCache cache;
 
   /** Pinned runs, with the deletion watermark at that time. */
   private record Snapshot(List<PinnedRun> runs, long minAttemptId) {}
 
-  Reader(StoreContext context, Catalog catalog, RunBuffer buffer) {
+  Reader(StoreContext context, Catalog catalog, RunBuffer buffer, DiskSet disks) {
     this.context = context;
     this.catalog = catalog;
     this.buffer = buffer;
+    this.disks = disks;
     this.cache = new IndexCache(context.settings.indexCacheBytes());
   }
 
-  CompletableFuture<LocateResult> locate(LocateQuery query) {
+  CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall) {
     BlockFilter filter = new BlockFilter(query.partitionRanges(), query.attempts());
     long firstRunId = query.cursor() >>> CURSOR_ENTRY_BITS;
     int firstEntry = (int) (query.cursor() & ((1 << CURSOR_ENTRY_BITS) - 1));
-    ReadOperation read = new ReadOperation(context, buffer, cache);
+    ReadOperation read = new ReadOperation(context, buffer, cache, failOnStall);
     List<Run> runs = new ArrayList<>();
     Snapshot snapshot =
         pin(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
@@ -65,10 +67,11 @@ final class Reader {
         .whenComplete((result, failure) -> read.unpin());
   }
 
-  CompletableFuture<ByteBuf> fetch(ShuffleKey key, BlockIndex requests, boolean verifyMemory) {
+  CompletableFuture<ByteBuf> fetch(
+      ShuffleKey key, BlockIndex requests, boolean verifyMemory, boolean failOnStall) {
     checkFetchSize(requests);
     Map<Long, int[]> requestsByRun = groupByRun(requests);
-    ReadOperation read = new ReadOperation(context, buffer, cache);
+    ReadOperation read = new ReadOperation(context, buffer, cache, failOnStall);
     Snapshot hinted = pin(read, key, shuffle -> findRuns(shuffle, requestsByRun));
     boolean[] answered = new boolean[requests.size()];
     return findBlocks(
@@ -108,7 +111,7 @@ final class Reader {
     return runs.subList(0, Math.min(runs.size(), MAX_PAGE_RUNS));
   }
 
-  private static CompletableFuture<LocateResult> buildPage(
+  private CompletableFuture<LocateResult> buildPage(
       ReadOperation read, List<Selection> selections, int maxInlineBytes, long cursorAfterRuns) {
     BlockIndex entries = new BlockIndex();
     List<Selection> inlineSelections = new ArrayList<>();
@@ -137,7 +140,11 @@ final class Reader {
     }
     long nextCursor = cursor;
     return read.load(inlineSelections, false)
-        .thenApply(blocks -> new LocateResult(blocks, entries, nextCursor));
+        .thenApply(blocks -> new LocateResult(blocks, entries, nextCursor, isIncomplete(read)));
+  }
+
+  private boolean isIncomplete(ReadOperation read) {
+    return context.lock.call(() -> read.hasSkippedUnavailableRun() || disks.hasMissingDisk());
   }
 
   private static List<Run> findRuns(Shuffle shuffle, Map<Long, int[]> requestsByRun) {

@@ -42,6 +42,11 @@ final class Run {
     return memory != null && memory.indexed == null && !deleted;
   }
 
+  /** Returns whether the run is unreadable now, but may become readable when its disk recovers. */
+  boolean isUnavailable() {
+    return unreadable && segment != null && (segment.disk.isFailed() || segment.disk.isHung());
+  }
+
   int getRecordBytes() {
     return RecordHeader.getRecordBytes(indexBytes, summary.dataBytes());
   }

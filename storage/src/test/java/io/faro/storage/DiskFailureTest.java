@@ -3,11 +3,14 @@ package io.faro.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.faro.core.block.BlockIndex;
 import io.faro.storage.DiskStatus.State;
 import io.faro.storage.FaultyFileAccess.Fault;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,11 +85,45 @@ class DiskFailureTest extends StoreFixture {
 
     assertThat(remaining).hasSize((int) store.listDisks().get(1).storedBytes() / 224);
     assertThat(locate(SHUFFLE).entries().size()).isEqualTo(remaining.size());
+    assertThat(locate(SHUFFLE).incomplete()).isTrue();
     waitUntil(() -> !lossReports.isEmpty());
 
     files.clearFaults();
     waitUntil(() -> getState(firstDisk) == State.HEALTHY);
     assertBlocks(readAll(SHUFFLE), expected);
+    assertThat(locate(SHUFFLE).incomplete()).isFalse();
+  }
+
+  @Test
+  void failsOnlyTheFetchesThatAskForItWhileAReadIsStalled() {
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 100);
+    restart();
+    BlockIndex entries = locate(SHUFFLE).entries();
+    files.setFault(firstDisk, Fault.HUNG);
+
+    CompletableFuture<ByteBuf> waitingFetch = store.fetch(SHUFFLE, entries, false);
+    assertThatThrownBy(() -> store.fetch(SHUFFLE, entries, true).join())
+        .hasMessageContaining("stalled read");
+
+    assertThat(waitingFetch).isNotDone();
+    files.clearFaults();
+    assertBlocks(Block.decode(SHUFFLE, waitingFetch.join()), expected);
+    assertThat(lossReports).isEmpty();
+  }
+
+  @Test
+  void listingIsIncompleteUntilAMissingDiskIsDrained() {
+    open();
+    appendAttempts(SHUFFLE, 0, 100);
+    stop(42);
+    files.setFault(firstDisk, Fault.ALL_FAILS);
+    open();
+    assertThat(locate(SHUFFLE).incomplete()).isTrue();
+
+    store.drainDisk(firstDisk).join();
+
+    assertThat(locate(SHUFFLE).incomplete()).isFalse();
   }
 
   @Test
@@ -112,6 +149,7 @@ class DiskFailureTest extends StoreFixture {
     erase(secondDisk);
 
     assertThat(readAll(SHUFFLE)).isEmpty();
+    assertThat(locate(SHUFFLE).incomplete()).isFalse();
     assertThat(lossReports).isNotEmpty();
     assertThatThrownBy(() -> store.verifyDisks().join()).hasMessageContaining("identity file");
   }

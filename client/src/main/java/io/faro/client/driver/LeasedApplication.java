@@ -68,6 +68,7 @@ public final class LeasedApplication implements Application {
   private final ClientContext context;
   private final Credential credential;
   private final CoordinatorClient coordinators;
+  private final String clusterId;
   private final Owner owner;
   private final Deque<Deletion> deletions = new ArrayDeque<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -85,13 +86,14 @@ public final class LeasedApplication implements Application {
       ClientContext context,
       List<Address> addresses,
       Credential credential,
-      RenewLeaseResponse lease,
+      RegisterApplicationResponse registration,
       Owner owner) {
     this.context = context;
     this.credential = credential;
     this.coordinators = newCoordinatorClient(context, addresses, () -> credential);
     this.owner = owner;
-    applyLease(lease);
+    this.clusterId = registration.getClusterId();
+    applyLease(registration.getLease());
     scheduleRenewal(renewInterval);
   }
 
@@ -208,7 +210,10 @@ public final class LeasedApplication implements Application {
                 ending = true;
                 stop(new FaroException("application " + getApplicationId() + " has ended"));
                 EndApplicationRequest request =
-                    EndApplicationRequest.newBuilder().setApplicationId(getApplicationId()).build();
+                    EndApplicationRequest.newBuilder()
+                        .setClusterId(clusterId)
+                        .setApplicationId(getApplicationId())
+                        .build();
                 callCoordinators(
                     Methods.END_APPLICATION,
                     request,
@@ -263,6 +268,7 @@ public final class LeasedApplication implements Application {
     renewing = true;
     RenewLeaseRequest request =
         RenewLeaseRequest.newBuilder()
+            .setClusterId(clusterId)
             .setApplicationId(getApplicationId())
             .setKnownMapVersion(view.clusterMap().getVersion())
             .addAllDeletions(

@@ -149,6 +149,7 @@ final class BlockFetcher {
             .setApplicationId(shuffle.applicationId())
             .setShuffleId(shuffle.shuffleId())
             .setBlockIndex(encodeEntries(requestedBlocks))
+            .setFailOnStall(locator.shouldFailOnStall(serverId))
             .build();
     link.call(
         Methods.FETCH,

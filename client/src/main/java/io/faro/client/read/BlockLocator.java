@@ -6,6 +6,7 @@ import io.faro.client.ShuffleHandle;
 import io.faro.client.session.ClientContext;
 import io.faro.client.session.ServerLink;
 import io.faro.client.session.ServerTable;
+import io.faro.core.Durability;
 import io.faro.core.Hashing;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.ClusterMap;
@@ -55,7 +56,8 @@ final class BlockLocator {
     void onFailed(FaroException failure);
   }
 
-  private record Page(BlockIndex entries, long nextCursor, ReceivedBlocks inlineBlocks) {}
+  private record Page(
+      BlockIndex entries, long nextCursor, boolean incomplete, ReceivedBlocks inlineBlocks) {}
 
   private final ClientContext context;
   private final ServerTable servers;
@@ -131,6 +133,12 @@ final class BlockLocator {
     }
   }
 
+  /** Returns the {@code fail_on_stall} field of a request to {@code serverId}. */
+  boolean shouldFailOnStall(int serverId) {
+    return handle.getPlacement(0).durability() == Durability.REPLICATED
+        && history.canFailOver(serverId);
+  }
+
   /** Records that the read has delivered blocks, so that a later loss needs its own passes. */
   void recordDelivery() {
     if (table.isComplete()) {
@@ -202,6 +210,11 @@ final class BlockLocator {
       endPass();
       return true;
     }
+    String refusal = servers.findCredentialRefusal(searchStartNanos);
+    if (refusal != null) {
+      listener.onFailed(new FaroException("cannot read " + handle + ": " + refusal));
+      return true;
+    }
     if (round.unavailableServer == null) {
       lastProblem = "every copy of a block arrives with an invalid checksum";
     } else if (!round.unavailableServer.isReadable()) {
@@ -238,6 +251,7 @@ final class BlockLocator {
     LocateRequest request =
         SearchTarget.newLocateRequest(handle.getKey(), table.getRequest(), linkTargets)
             .setMaxInlineBytes(partlyLocated ? 0 : inlineBytes)
+            .setFailOnStall(shouldFailOnStall(link.getServerId()))
             .build();
     requestPage(link, linkTargets, request, history.getEpoch());
   }
@@ -273,6 +287,7 @@ final class BlockLocator {
     return new Page(
         BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()),
         response.getNextCursor(),
+        response.getIncomplete(),
         new ReceivedBlocks(handle.getKey(), reply.payload()));
   }
 
@@ -293,22 +308,35 @@ final class BlockLocator {
     table.addBlocks(page.inlineBlocks());
     table.addLocations(link.getServerId(), page.entries());
     targets = null;
+    int answerEpoch = page.incomplete() ? SearchHistory.NO_EPOCH : requestEpoch;
     if (page.inlineBlocks().corrupt && request.getMaxInlineBytes() > 0) {
       // Only index entries tell which blocks are corrupt.
-      requestPage(
-          link, linkTargets, request.toBuilder().setMaxInlineBytes(0).build(), requestEpoch);
+      requestPage(link, linkTargets, request.toBuilder().setMaxInlineBytes(0).build(), answerEpoch);
     } else if (page.nextCursor() != 0 && !table.isComplete()) {
       LocateRequest next =
           request.toBuilder()
               .setCursor(page.nextCursor())
               .setMaxInlineBytes(unusedInlineBytes)
               .build();
-      requestPage(link, linkTargets, next, requestEpoch);
+      requestPage(link, linkTargets, next, answerEpoch);
     } else if (page.nextCursor() == 0) {
-      linkTargets.forEach(target -> history.recordAnswer(target, link, requestEpoch));
+      linkTargets.forEach(target -> history.recordAnswer(target, link, answerEpoch));
+      if (answerEpoch == SearchHistory.NO_EPOCH && !table.isComplete()) {
+        recordUnavailableDisk(link);
+      }
     }
     advance();
     listener.onLocated();
+  }
+
+  /** The blocks that a fetch has omitted may return with the disk, at the same locations. */
+  private void recordUnavailableDisk(ServerLink link) {
+    failedPassCount = 0;
+    table.clearOmittedLocations();
+    recordFailure(
+        link.getServerId(),
+        new RpcException(
+            ErrorCode.ERROR_CODE_UNAVAILABLE, "it has a failed, hung or missing disk"));
   }
 
   /** Every member has answered, and blocks are still missing. */

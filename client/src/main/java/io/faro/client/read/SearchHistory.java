@@ -19,10 +19,17 @@ final class SearchHistory {
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
+  /** After a server's first failure, the time in which other replicas replace its stalled disk. */
+  private static final Duration FAILOVER_PERIOD = Duration.ofSeconds(2);
+
+  /** The epoch of an answer that never counts. */
+  static final int NO_EPOCH = -1;
+
   private final ClientContext context;
   private final Map<GroupPlacement, Map<Integer, Integer>> answerEpochs = new HashMap<>();
   private final Map<ServerLink, Long> requestStartNanos = new LinkedHashMap<>();
   private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
+  private final Map<Integer, Long> firstFailureNanosByServerId = new HashMap<>();
   private int epoch;
   private int minValidEpoch;
   private int minFreshDistantEpoch;
@@ -98,11 +105,18 @@ final class SearchHistory {
   void recordFailure(int serverId) {
     lastFailureNanos = context.getNanos();
     failureNanosByServerId.put(serverId, lastFailureNanos);
+    firstFailureNanosByServerId.putIfAbsent(serverId, lastFailureNanos);
+  }
+
+  /** Returns false once the read has needed {@code serverId} for long after its first failure. */
+  boolean canFailOver(int serverId) {
+    Long failureNanos = firstFailureNanosByServerId.get(serverId);
+    return failureNanos == null || !context.hasElapsed(failureNanos, FAILOVER_PERIOD);
   }
 
   private int getAnswerEpoch(SearchTarget target, ServerLink link) {
     return answerEpochs
         .getOrDefault(target.placement, Map.of())
-        .getOrDefault(link.getServerId(), -1);
+        .getOrDefault(link.getServerId(), NO_EPOCH);
   }
 }

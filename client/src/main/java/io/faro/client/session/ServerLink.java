@@ -45,6 +45,7 @@ public final class ServerLink {
   private @Nullable RpcConnection connection;
   private ServerPhase phase = ServerPhase.SERVER_PHASE_RECOVERING;
   private boolean failed;
+  private boolean credentialRefused;
   private boolean probing;
   private boolean closed;
   private String lastProblem = "has not answered";
@@ -173,7 +174,7 @@ public final class ServerLink {
                               opened.close();
                             }
                           } else if (failure != null) {
-                            failProbe(String.valueOf(RpcException.from(failure).getMessage()));
+                            failProbe(RpcException.from(failure));
                           } else {
                             onConnected(opened);
                           }
@@ -270,6 +271,10 @@ public final class ServerLink {
     return "server " + member.serverId() + " at " + member.address();
   }
 
+  boolean hasRefusedCredential() {
+    return credentialRefused;
+  }
+
   void updateMember(Member current) {
     if (!current.equals(member)) {
       nextProbeNanos = 0;
@@ -306,10 +311,14 @@ public final class ServerLink {
   private void onConnected(RpcConnection opened) {
     if (opened.getServerId() != member.serverId()) {
       opened.close();
-      failProbe("the address answers with server id " + opened.getServerId());
+      failProbe(
+          new RpcException(
+              ErrorCode.ERROR_CODE_CONNECTION_FAILED,
+              "the address answers with server id " + opened.getServerId()));
       return;
     }
     connection = opened;
+    credentialRefused = false;
     phase = ServerPhase.SERVER_PHASE_RECOVERING;
     opened
         .getCloseFuture()
@@ -331,14 +340,15 @@ public final class ServerLink {
         failure -> {
           if (probeGeneration == generation) {
             disconnect();
-            failProbe(String.valueOf(failure.getMessage()));
+            failProbe(failure);
           }
         });
   }
 
-  private void failProbe(String problem) {
+  private void failProbe(RpcException failure) {
     probing = false;
-    recordFailure(problem, probeStartNanos);
+    credentialRefused = failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
+    recordFailure(String.valueOf(failure.getMessage()), probeStartNanos);
     table.refreshClusterMap();
   }
 

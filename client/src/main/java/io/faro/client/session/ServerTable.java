@@ -34,6 +34,9 @@ public final class ServerTable {
   private static final Duration CONNECTION_IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(500);
 
+  /** Long enough to probe every candidate again, so that no earlier refusal decides. */
+  private static final Duration CREDENTIAL_RETRY_PERIOD = Duration.ofSeconds(3);
+
   private final ClientContext context;
   private final long applicationId;
   private final RpcClient rpcClient;
@@ -150,6 +153,25 @@ public final class ServerTable {
 
   public void removeObserver(Runnable observer) {
     observers.remove(observer);
+  }
+
+  /**
+   * Describes why an operation that has waited since {@code waitStartNanos} should fail: no server
+   * is connected, and most of those that failed have refused the credential. Otherwise null.
+   */
+  public @Nullable String findCredentialRefusal(long waitStartNanos) {
+    if (!context.hasElapsed(waitStartNanos, CREDENTIAL_RETRY_PERIOD)
+        || linksById.values().stream().anyMatch(link -> link.getConnection() != null)) {
+      return null;
+    }
+    List<ServerLink> refusingLinks =
+        linksById.values().stream().filter(ServerLink::hasRefusedCredential).toList();
+    long failedCount = linksById.values().stream().filter(ServerLink::hasFailed).count();
+    return 2L * refusingLinks.size() > failedCount
+        ? "every reachable server refuses the application's credential ("
+            + refusingLinks.get(0).describeProblem()
+            + ")"
+        : null;
   }
 
   /** Reports wait times to one server, and closes idle connections. Called periodically. */

@@ -311,7 +311,10 @@ public final class Pusher implements PushQueue.Listener {
         .min()
         .ifPresent(nanos -> slice.progressNanos = Math.max(slice.progressNanos, nanos));
     Duration timeout = context.settings().writeTimeout();
-    if (context.hasElapsed(slice.progressNanos, timeout)) {
+    String refusal = servers.findCredentialRefusal(slice.progressNanos);
+    if (refusal != null) {
+      failAttempt(slice, refusal);
+    } else if (context.hasElapsed(slice.progressNanos, timeout)) {
       CandidateList candidates = servers.getCandidates(slice.placement);
       String problems =
           IntStream.range(0, candidates.getPrimaryCount())

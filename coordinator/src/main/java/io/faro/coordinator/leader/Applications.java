@@ -93,6 +93,7 @@ final class Applications {
   }
 
   void renewLease(RenewLeaseRequest request) {
+    checkClusterId(request.getClusterId());
     Checks.checkRange(
         "the deletion count", request.getDeletionsCount(), MAX_DELETIONS_PER_APPLICATION);
     ApplicationActivity application = findOrAdopt(request.getApplicationId());
@@ -114,6 +115,7 @@ final class Applications {
   }
 
   Empty endApplication(EndApplicationRequest request) {
+    checkClusterId(request.getClusterId());
     ApplicationActivity application = findOrAdopt(request.getApplicationId());
     if (application != null) {
       end(application, ApplicationState.APPLICATION_STATE_ENDED);
@@ -372,5 +374,9 @@ final class Applications {
         applications.get(index).addStoredBytes(-byteCounts[index]);
       }
     }
+  }
+
+  private void checkClusterId(String clusterId) {
+    Checks.checkClusterId("the application", clusterId, state.getCluster().getClusterId());
   }
 }

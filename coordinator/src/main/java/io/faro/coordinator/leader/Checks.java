@@ -51,6 +51,20 @@ final class Checks {
     return new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, message);
   }
 
+  /** Throws unless {@code clusterId}, which {@code subject} has, is empty or the expected one. */
+  static void checkClusterId(String subject, String clusterId, String expectedClusterId) {
+    if (!clusterId.isEmpty() && !clusterId.equals(expectedClusterId)) {
+      throw newPreconditionFailure(
+          "%s belongs to cluster %s, but the coordinators serve cluster %s"
+              .formatted(subject, sanitize(clusterId), expectedClusterId));
+    }
+  }
+
+  /** Returns the failure that makes a server exit. */
+  static RpcException newRemovalFailure(String message) {
+    return new RpcException(ErrorCode.ERROR_CODE_SERVER_REMOVED, message);
+  }
+
   static RpcException newNotFoundFailure(String message) {
     return new RpcException(ErrorCode.ERROR_CODE_NOT_FOUND, message);
   }

@@ -135,6 +135,7 @@ final class Leader {
         .setApplicationId(applicationId)
         .setToken(keyRing.issue(Principal.ofApplication(applicationId)).encode())
         .setLease(describeLease(0))
+        .setClusterId(state.getCluster().getClusterId())
         .build();
   }
 

@@ -81,9 +81,11 @@ final class Membership {
         .build();
   }
 
-  /** Returns the server whose registered incarnation sent {@code request}. */
+  /**
+   * Returns the server whose registered incarnation sent {@code request}. Any other must register
+   * again, because only a registration names the cluster that its server id belongs to.
+   */
   ServerRecord getRegisteredServer(HeartbeatRequest request) {
-    checkNotRemoved(request.getServerId());
     ServerRecord server = state.findServer(request.getServerId());
     if (server == null || server.getRegistration().getIncarnation() != request.getIncarnation()) {
       throw Checks.newNotFoundFailure(
@@ -268,12 +270,8 @@ final class Membership {
   }
 
   private void checkIdentity(RegisterServerRequest request, @Nullable ServerRecord sameName) {
-    String clusterId = state.getCluster().getClusterId();
-    if (!request.getClusterId().isEmpty() && !request.getClusterId().equals(clusterId)) {
-      throw Checks.newPreconditionFailure(
-          "the data directories belong to cluster %s, but the coordinators serve cluster %s"
-              .formatted(request.getClusterId(), clusterId));
-    }
+    Checks.checkClusterId(
+        "the server's data", request.getClusterId(), state.getCluster().getClusterId());
     checkNotRemoved(request.getServerId());
     ServerRecord sameId = state.findServer(request.getServerId());
     if (request.getServerId() != 0 && !Objects.equals(sameId, sameName)) {
@@ -289,7 +287,7 @@ final class Membership {
   private void checkNotRemoved(int serverId) {
     if (state.findServer(serverId) == null
         && state.getCluster().getRemovedServerIdsList().contains(serverId)) {
-      throw Checks.newPreconditionFailure(
+      throw Checks.newRemovalFailure(
           "server " + serverId + " was removed; erase its data directories to add it as a new one");
     }
   }
@@ -320,7 +318,7 @@ final class Membership {
   private void startIncarnation(
       ServerRecord server, RegisterServerRequest request, String address) {
     if (request.getIncarnation() == server.getPreviousIncarnation()) {
-      throw Checks.newPreconditionFailure(
+      throw Checks.newRemovalFailure(
           "a later process has registered as server '%s' at %s"
               .formatted(getName(server), server.getMember().getAddress()));
     }

@@ -10,6 +10,7 @@ import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.EndApplicationRequest;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
@@ -26,6 +27,26 @@ class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
   private final FakeServer server = cluster.servers.get(0);
   private final long applicationId = register("first");
+
+  @Test
+  void driverOfAnotherClusterCanNeitherRenewNorEndAnApplicationWithItsId() {
+    RenewLeaseRequest renewal =
+        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).setClusterId("old").build();
+    EndApplicationRequest end =
+        EndApplicationRequest.newBuilder()
+            .setApplicationId(applicationId)
+            .setClusterId("old")
+            .build();
+
+    cluster.assertRefused(
+        leader -> leader.renewLease(renewal),
+        ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+        "cluster old");
+    cluster.assertRefused(
+        leader -> leader.applications.endApplication(end),
+        ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+        "cluster old");
+  }
 
   @Test
   void retriedRegistrationReturnsTheSameApplicationAfterFailover() {

@@ -2,6 +2,7 @@ package io.faro.coordinator.leader;
 
 import static io.faro.transport.proto.ErrorCode.ERROR_CODE_FAILED_PRECONDITION;
 import static io.faro.transport.proto.ErrorCode.ERROR_CODE_INVALID_ARGUMENT;
+import static io.faro.transport.proto.ErrorCode.ERROR_CODE_SERVER_REMOVED;
 import static io.faro.transport.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
 import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_ACTIVE;
 import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_DEAD;
@@ -130,7 +131,7 @@ class MembershipTest {
     RegisterServerRequest.Builder delayedRequest = server.newRegistration();
     server.start();
     cluster.runSeconds(1);
-    assertRegistrationRefused(delayedRequest, ERROR_CODE_FAILED_PRECONDITION, "a later process");
+    assertRegistrationRefused(delayedRequest, ERROR_CODE_SERVER_REMOVED, "a later process");
   }
 
   @Test
@@ -154,6 +155,11 @@ class MembershipTest {
     cluster.runSeconds(2);
     cluster.call(removal);
     cluster.runSeconds(2);
+    assertRegistrationRefused(server.newRegistration(), ERROR_CODE_SERVER_REMOVED, "was removed");
+    assertRegistrationRefused(
+        server.newRegistration().setClusterId("other"),
+        ERROR_CODE_FAILED_PRECONDITION,
+        "cluster other");
     assertThat(server.refusal).hasMessageContaining("was removed");
     server.serverId = 0;
     server.start();

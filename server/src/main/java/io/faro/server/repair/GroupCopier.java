@@ -1,5 +1,6 @@
 package io.faro.server.repair;
 
+import io.faro.core.Durability;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.Member;
@@ -29,6 +30,7 @@ final class GroupCopier {
   private final StoredGroup group;
   private final Goal goal;
   private final boolean leaving;
+  private boolean listingIncomplete;
   private String lastProblem = "no live server in another domain";
 
   /**
@@ -58,13 +60,22 @@ final class GroupCopier {
         .thenComposeAsync(
             page -> {
               page.inlineBlocks().release();
+              listingIncomplete |= page.incomplete();
               CompletableFuture<Void> copied =
                   copyPage(new CopyLedger(page.entries(), group.placement(), goal.copyCount()));
               return page.nextCursor() == 0
-                  ? copied
+                  ? copied.thenRun(this::checkListing)
                   : copied.thenCompose(ignored -> copyFrom(page.nextCursor()));
             },
             context.loop);
+  }
+
+  /** No other server can restore a single copy that an unavailable disk hides. */
+  private void checkListing() {
+    if (listingIncomplete
+        && (group.singleCopy() || group.placement().durability() == Durability.DISK)) {
+      throw new IllegalStateException("a failed, hung or missing disk may hold the only copy");
+    }
   }
 
   private CompletableFuture<Void> copyPage(CopyLedger ledger) {

@@ -2,7 +2,6 @@ package io.faro.testing.faults;
 
 import static io.faro.testing.history.Impact.ALL_COPIES_CORRUPTED;
 import static io.faro.testing.history.Impact.ALL_COPIES_ERASED;
-import static io.faro.testing.history.Impact.DISK_HUNG;
 import static io.faro.testing.history.Impact.MASKED;
 import static io.faro.testing.history.Impact.ONE_COPY_CORRUPTED;
 import static io.faro.testing.history.Impact.ONE_COPY_ERASED;
@@ -38,8 +37,8 @@ enum FaultKind {
   SECOND_ERASURE(ONE_COPY_ERASED),
   DISK_BIT_FLIPS(ONE_COPY_CORRUPTED),
   FULL_DISK(MASKED),
-  FAILED_DISK(ONE_COPY_CORRUPTED),
-  HUNG_DISK(DISK_HUNG),
+  FAILED_DISK(MASKED),
+  HUNG_DISK(MASKED),
   /** The server is decommissioned and then erased, which loses no shuffle of either durability. */
   DECOMMISSION(MASKED),
   LEADER_KILL(MASKED),

@@ -6,7 +6,8 @@ import io.faro.core.Durability;
 public enum Impact {
   /**
    * No error is allowed, and only a read of a single-copy shuffle may wait. Examples: one server
-   * crashes, pauses or is partitioned; one domain restarts; coordinators fail.
+   * crashes, pauses or is partitioned; its disks fail or hang for a while; one domain restarts;
+   * coordinators fail.
    */
   MASKED,
   /** Any number of servers are down for less than the read wait limit. No error is allowed. */
@@ -17,8 +18,6 @@ public enum Impact {
   ONE_COPY_ERASED,
   /** As {@link #ONE_COPY_ERASED}, but a reader may find the damage only when it fetches a block. */
   ONE_COPY_CORRUPTED,
-  /** As {@link #ONE_COPY_CORRUPTED}, but operations on the disk first wait for its timeout. */
-  DISK_HUNG,
   /** Any shuffle that existed may be lost. */
   ALL_COPIES_ERASED,
   /** As {@link #ALL_COPIES_ERASED}, but a reader may find the damage only when it fetches. */
@@ -27,13 +26,13 @@ public enum Impact {
   boolean allowsLoss(Durability durability) {
     return switch (this) {
       case MASKED, OUTAGE, LONG_OUTAGE -> false;
-      case ONE_COPY_ERASED, ONE_COPY_CORRUPTED, DISK_HUNG -> durability == Durability.DISK;
+      case ONE_COPY_ERASED, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
     };
   }
 
   boolean isCorruption() {
-    return this == ONE_COPY_CORRUPTED || this == DISK_HUNG || this == ALL_COPIES_CORRUPTED;
+    return this == ONE_COPY_CORRUPTED || this == ALL_COPIES_CORRUPTED;
   }
 
   /** Returns whether the 5 s limits apply. */

@@ -48,7 +48,7 @@ final class SimulatedFaults {
         new Kind("flipped-bits", Impact.ONE_COPY_CORRUPTED, this::flipBits),
         new Kind("full-disk", Impact.MASKED, server -> breakDisk(server, Condition.FULL)),
         new Kind("read-only-disk", Impact.MASKED, s -> breakDisk(s, Condition.WRITES_FAIL)),
-        new Kind("failed-disk", Impact.ONE_COPY_CORRUPTED, s -> breakDisk(s, Condition.ALL_FAILS)),
+        new Kind("failed-disk", Impact.MASKED, s -> breakDisk(s, Condition.ALL_FAILS)),
         new Kind("hung-disks", Impact.OUTAGE, this::hangDisks),
         new Kind("stop-many", Impact.OUTAGE, server -> stopMany()),
         new Kind("erase-all", Impact.ALL_COPIES_ERASED, server -> eraseAll()),

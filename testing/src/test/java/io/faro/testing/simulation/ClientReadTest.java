@@ -9,6 +9,7 @@ import io.faro.client.FaroException;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
+import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.LocateResponse;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -154,6 +155,50 @@ class ClientReadTest extends ClientTestBase {
     getServer(serverId).holdsReads = true;
 
     assertComplete(startRead(client), SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void fetchesFromTheOtherReplicaWhileADiskIsStalled(int serverId) {
+    startCluster(3);
+    commitAttempt(0, 12_000);
+    getServer(serverId).hasStalledDisk = true;
+
+    assertComplete(startRead(client), SECOND);
+  }
+
+  @Test
+  void waitsForAStalledDiskThatHasTheOnlyCopy() {
+    startCluster(3);
+    commitAttempt(0, 12_000);
+    getServer(2).blocks.clear();
+    getServer(1).hasStalledDisk = true;
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(getServer(1).heldAnswers).isNotEmpty();
+
+    getServer(1).releaseHeldAnswers();
+
+    assertComplete(read, SECOND);
+  }
+
+  @Test
+  void anIncompleteAnswerProvesNoLoss() {
+    startCluster(3, Durability.DISK);
+    commitAttempt(0, 12_000);
+    List<ByteBuffer> blocks = List.copyOf(getServer(1).blocks);
+    getServer(1).blocks.clear();
+    getServer(1).locateRewriter = response -> response.toBuilder().setIncomplete(true).build();
+    assertThat(
+            awaitFailure(
+                startRead(client).result, Duration.ofSeconds(120), DataUnavailableException.class))
+        .hasMessageContaining("failed, hung or missing disk");
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    getServer(1).blocks.addAll(blocks);
+
+    assertComplete(read, SECOND);
   }
 
   /** Offset 7 is in the length field, and offset 30 in the payload. */
@@ -367,6 +412,18 @@ class ClientReadTest extends ClientTestBase {
                 client.findMissingAttempts(handle, newRequest(0, 4), SECOND),
                 Duration.ofSeconds(2)))
         .containsExactly(1, 3);
+  }
+
+  @Test
+  void failsEarlyWhenEveryServerRefusesTheCredential() {
+    startCluster(30);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.keyRing = KeyRing.generate(scheduler.getRandom()));
+
+    assertThat(
+            awaitFailure(
+                startRead(newOtherClient()).result, Duration.ofSeconds(4), FaroException.class))
+        .hasMessageContaining("refuses the application's credential");
   }
 
   @Test

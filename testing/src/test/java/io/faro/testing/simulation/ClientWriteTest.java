@@ -10,6 +10,7 @@ import io.faro.client.MapWriter;
 import io.faro.client.WaitCause;
 import io.faro.core.Durability;
 import io.faro.core.placement.Member;
+import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HotGroup;
 import io.faro.transport.proto.PushRequest;
@@ -269,6 +270,29 @@ class ClientWriteTest extends ClientTestBase {
     await(commit, SECOND);
 
     assertComplete(startRead(client), SECOND);
+  }
+
+  @Test
+  void failsEarlyWhenEveryReachableServerRefusesTheCredential() {
+    startCluster(5);
+    servers.forEach(server -> server.keyRing = KeyRing.generate(scheduler.getRandom()));
+    getServer(2).stop();
+
+    assertThat(awaitFailure(startAttempt(7, 100), Duration.ofSeconds(7), FaroException.class))
+        .hasMessageContainingAll("attempt 7", "refuses the application's credential", "server 1");
+  }
+
+  @Test
+  void waitsOutAnOutageDuringWhichOneServerRefusesTheCredential() {
+    startCluster(3);
+    getServer(1).keyRing = KeyRing.generate(scheduler.getRandom());
+    servers.subList(1, 3).forEach(ScriptedServer::stop);
+    CompletableFuture<MapCommit> commit = startAttempt(7, 100);
+    scheduler.runFor(Duration.ofSeconds(60));
+
+    servers.subList(1, 3).forEach(ScriptedServer::start);
+
+    assertThat(await(commit, Duration.ofSeconds(5))).isNotNull();
   }
 
   @Test

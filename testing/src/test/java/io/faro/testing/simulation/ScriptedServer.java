@@ -7,6 +7,7 @@ import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.CreditResponse;
@@ -52,8 +53,10 @@ final class ScriptedServer {
   boolean holdsAcknowledgements;
   boolean holdsCredits;
   boolean holdsReads;
+  boolean hasStalledDisk;
   int locateCount;
   String host;
+  KeyRing keyRing;
 
   private final ClientTestBase cluster;
   private SimulatedProcess process;
@@ -64,6 +67,7 @@ final class ScriptedServer {
   ScriptedServer(ClientTestBase cluster, int serverId) {
     this.cluster = cluster;
     this.serverId = serverId;
+    this.keyRing = cluster.keyRing;
     this.host = "server" + serverId;
     start();
   }
@@ -87,7 +91,7 @@ final class ScriptedServer {
                         holdsCredits,
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
             .handle(Methods.LOCATE, call -> answer(holdsReads, () -> locate(call)))
-            .handle(Methods.FETCH, call -> answer(holdsReads, () -> fetch(call)))
+            .handle(Methods.FETCH, this::admitFetch)
             .handle(Methods.GET_PHASE, call -> call.respond(newPhaseNotice()))
             .handle(
                 Methods.GET_CLUSTER_MAP,
@@ -102,8 +106,7 @@ final class ScriptedServer {
                   corruptionReports.add(call.getRequest());
                   call.respond(Empty.getDefaultInstance());
                 });
-    rpcServer =
-        new RpcServer(process, cluster.network.attach(process), () -> cluster.keyRing, service);
+    rpcServer = new RpcServer(process, cluster.network.attach(process), () -> keyRing, service);
     rpcServer.setIdentity(serverId, cluster.scheduler.getRandom().nextLong());
     try {
       rpcServer.listen(getAddress());
@@ -137,6 +140,7 @@ final class ScriptedServer {
     holdsAcknowledgements = false;
     holdsCredits = false;
     holdsReads = false;
+    hasStalledDisk = false;
     heldAnswers.forEach(Runnable::run);
     heldAnswers.clear();
   }
@@ -214,6 +218,13 @@ final class ScriptedServer {
             .setNextCursor(index < blocks.size() ? index : 0)
             .build();
     call.respond(locateRewriter.apply(response), inlineBlocks);
+  }
+
+  private void admitFetch(Call<FetchRequest, FetchResponse> call) {
+    if (hasStalledDisk && call.getRequest().getFailOnStall()) {
+      throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "stalled read");
+    }
+    answer(holdsReads || hasStalledDisk, () -> fetch(call));
   }
 
   private void fetch(Call<FetchRequest, FetchResponse> call) {
