@@ -74,13 +74,13 @@ final class SvgChart {
             .flatMap(series -> series.points().stream())
             .mapToDouble(Point::value)
             .summaryStatistics();
-    double range = Math.max(panel.minRange(), values.getMax());
-    double step = computeTickStep(range, 5);
-    double max = step * Math.ceil(range / step);
     double min = Math.min(0, values.getMin());
+    double maxValue = Math.max(panel.minRange(), values.getMax());
+    double step = computeTickStep(maxValue - min, 5);
+    double max = step * Math.ceil(maxValue / step);
     double scale = PANEL_HEIGHT / (max - min);
     appendLine("<text x='%d' y='%d' font-weight='bold'>%s</text>", LEFT, top - 10, panel.title());
-    for (int tick = 0; tick * step <= max * 1.001; tick++) {
+    for (int tick = (int) (min / step); tick * step <= max * 1.001; tick++) {
       double y = top + (max - tick * step) * scale;
       appendLine("<path d='M%d %.1fH%d' stroke='#0002'/>", LEFT, y, RIGHT);
       appendLine(
@@ -93,13 +93,15 @@ final class SvgChart {
       int legendX = RIGHT - (panel.series().size() - index) * LEGEND_PITCH;
       appendLine("<path d='M%d %dh16' stroke='%s' stroke-width='3'/>", legendX, top - 14, color);
       appendLine("<text x='%d' y='%d'>%s</text>", legendX + 22, top - 10, series.label());
-      appendLine("<path fill='none' stroke='%s' stroke-width='1.4' d='", color);
+      appendLine(
+          "<path fill='none' stroke='%s' stroke-width='1.4' stroke-linecap='round' d='", color);
       double previousX = Double.NEGATIVE_INFINITY;
       for (Point point : series.points()) {
         if (point.seconds() <= durationSeconds) {
           double x = toX(point.seconds());
           String command = x - previousX > MAX_LINE_GAP ? "M" : "L";
-          appendLine("%s%.1f %.1f", command, x, top + (max - point.value()) * scale);
+          // The empty segment makes an unconnected point visible.
+          appendLine("%s%.1f %.1fh0", command, x, top + (max - point.value()) * scale);
           previousX = x;
         }
       }
