@@ -1,8 +1,8 @@
 package io.faro.client;
 
+import io.faro.core.runtime.Futures;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +36,7 @@ public final class Blocking {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for Faro");
       } catch (ExecutionException e) {
-        Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+        Throwable cause = Futures.unwrapFailure(e);
         throw cause instanceof FaroException failure
             ? failure
             : new FaroException(cause.toString(), cause);

@@ -1,5 +1,6 @@
 package io.faro.server;
 
+import io.faro.core.runtime.Futures;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.server.DrainController.State;
@@ -124,7 +125,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   @Override
   public void onRefused(RpcException failure) {
     LOG.error("Stopping, because the cluster has removed this server: {}", failure.getMessage());
-    refusal = Failures.describe(failure);
+    refusal = Futures.describeFailure(failure);
     drain.requestExit();
   }
 

@@ -1,6 +1,7 @@
 package io.faro.server;
 
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -112,7 +113,8 @@ final class DrainController {
                 finishStep(State.DRAINED);
               } else {
                 actions.setEvacuating(true);
-                retryStep("cannot flush, copying to peers: " + Failures.describe(flushFailure));
+                retryStep(
+                    "cannot flush, copying to peers: " + Futures.describeFailure(flushFailure));
               }
             },
             loop);
@@ -129,7 +131,7 @@ final class DrainController {
               if (resumeFailure == null) {
                 finishStep(State.RUNNING);
               } else {
-                retryStep("cannot resume: " + Failures.describe(resumeFailure));
+                retryStep("cannot resume: " + Futures.describeFailure(resumeFailure));
               }
             },
             loop);

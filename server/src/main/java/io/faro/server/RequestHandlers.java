@@ -2,6 +2,7 @@ package io.faro.server;
 
 import com.google.protobuf.ByteString;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.server.flow.HotGroupDetector;
 import io.faro.server.repair.RepairService;
@@ -117,7 +118,7 @@ final class RequestHandlers {
           } else {
             call.fail(
                 new RpcException(
-                    ErrorCode.ERROR_CODE_FAILED_PRECONDITION, Failures.describe(failure)));
+                    ErrorCode.ERROR_CODE_FAILED_PRECONDITION, Futures.describeFailure(failure)));
           }
         });
   }

@@ -4,6 +4,7 @@ import io.faro.core.Address;
 import io.faro.core.NodeLifecycle;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.ConfigurationException;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.storage.file.FileAccess;
@@ -63,7 +64,7 @@ public final class ServerProcess {
       LOG.error("Invalid configuration: {}", e.getMessage());
       process.exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
     } catch (IOException | CompletionException e) {
-      LOG.error("The server cannot run: {}", Failures.describe(e));
+      LOG.error("The server cannot run: {}", Futures.describeFailure(e));
       LOG.debug("Stack trace", e);
     } finally {
       process.exitCode.complete(NodeLifecycle.EXIT_FAILED);

@@ -3,6 +3,7 @@ package io.faro.storage;
 import static io.faro.storage.file.FileAccess.ALIGNMENT;
 
 import io.faro.core.ShuffleKey;
+import io.faro.core.runtime.Futures;
 import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
 import io.faro.storage.format.RunDescriptor;

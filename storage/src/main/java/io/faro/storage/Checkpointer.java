@@ -104,7 +104,9 @@ final class Checkpointer {
     return write(stoppedIncarnation)
         .exceptionally(
             failure -> {
-              LOG.warn("Cannot write a checkpoint: {}", Futures.unwrap(failure).getMessage());
+              LOG.warn(
+                  "Cannot write a checkpoint: {}",
+                  StorageFutures.toStorageException(failure).getMessage());
               return null;
             });
   }
@@ -133,7 +135,7 @@ final class Checkpointer {
       writes.add(disk.io.maintain(() -> disk.io.replaceFile(FILE, checkpoint.encode())));
     }
     pendingCount++;
-    return Futures.requireAny(writes)
+    return StorageFutures.requireAny(writes)
         .whenComplete(
             (ignored, failure) ->
                 context.lock.run(

@@ -178,7 +178,7 @@ final class DiskSet {
         writes.add(disk.io.maintain(() -> disk.io.replaceFile(Disk.IDENTITY_FILE, content)));
       }
     }
-    return Futures.requireAny(writes);
+    return StorageFutures.requireAny(writes);
   }
 
   private List<DiskEntry> listEntries() {
@@ -205,7 +205,7 @@ final class DiskSet {
 
   private CompletableFuture<List<Inspection>> inspectAll(
       List<Path> directories, List<String> problems) {
-    return Futures.collectSuccesses(
+    return StorageFutures.collectSuccesses(
         directories.stream().map(directory -> inspect(create(directory))).toList(),
         failure -> recordProblem(failure, problems));
   }

@@ -3,6 +3,7 @@ package io.faro.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.faro.core.ShuffleKey;
+import io.faro.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -220,7 +221,7 @@ final class Flusher {
     CompletableFuture<Void> flushed = memory.flushed;
     if (flushed != null) {
       memory.flushed = null;
-      context.lock.defer(() -> Futures.complete(flushed, failure));
+      context.lock.defer(() -> StorageFutures.complete(flushed, failure));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.storage.file.FileAccess;
 import io.netty.buffer.ByteBuf;
@@ -70,7 +71,7 @@ public final class LocalBlockStore implements BlockStore {
             (result, failure) -> {
               if (failure != null) {
                 store.close();
-                throw Futures.unwrap(failure);
+                throw StorageFutures.toStorageException(failure);
               }
               store.recoveryResult = result;
               return store;
@@ -303,7 +304,8 @@ public final class LocalBlockStore implements BlockStore {
     CompletableFuture<Void> result = new CompletableFuture<>();
     try {
       lock.call(() -> closed ? LocalBlockStore.<Void>failClosed() : action.get())
-          .whenComplete((ignored, failure) -> lock.defer(() -> Futures.complete(result, failure)));
+          .whenComplete(
+              (ignored, failure) -> lock.defer(() -> StorageFutures.complete(result, failure)));
     } catch (StorageException e) {
       result.completeExceptionally(e);
     }

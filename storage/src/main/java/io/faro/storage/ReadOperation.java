@@ -1,5 +1,6 @@
 package io.faro.storage;
 
+import io.faro.core.runtime.Futures;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -141,7 +142,7 @@ final class ReadOperation {
           CompletableFuture.completedFuture(buffered)
               .thenApply(part -> work.apply(part, new SegmentFiles(false))));
     }
-    return Futures.collectSuccesses(
+    return StorageFutures.collectSuccesses(
         results,
         failure -> {
           // Without a cause, the disk hung. Anything else is not about the data, so it must not

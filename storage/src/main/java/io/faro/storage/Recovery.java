@@ -39,7 +39,7 @@ final class Recovery {
         .open(problems)
         .thenCompose(
             identified ->
-                Futures.collectSuccesses(
+                StorageFutures.collectSuccesses(
                     identified.stream().map(this::read).toList(),
                     failure -> DiskSet.recordProblem(failure, problems)))
         .thenCompose(found -> context.lock.call(() -> finishStartup(found, problems, startNanos)));

@@ -5,6 +5,7 @@ import io.faro.cli.admin.AdminClient;
 import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
+import io.faro.core.runtime.Futures;
 import io.faro.testing.harness.TemporaryDirectory;
 import io.faro.testing.spark.SparkDriver;
 import io.faro.testing.spark.SparkSetup;
@@ -72,7 +73,7 @@ public final class Demo implements Callable<Integer> {
           restartedServers.size(), SERVER_COUNT, 2 * roundCount);
       return 0;
     } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
-      System.out.println("FAILED: " + (e instanceof ExecutionException ? e.getCause() : e));
+      System.out.println("FAILED: " + Futures.unwrapFailure(e));
       return 1;
     }
   }

@@ -9,6 +9,7 @@ import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.testing.history.Event;
 import io.faro.testing.history.JobContext;
@@ -114,7 +115,7 @@ final class RecordedLoad implements AutoCloseable {
   void finishRunningJobs() {
     Map<RecordedJob, CompletableFuture<Void>> jobs = Map.copyOf(runningJobs);
     jobs.keySet().forEach(RecordedJob::expedite);
-    CompletableFuture.allOf(jobs.values().toArray(CompletableFuture<?>[]::new))
+    Futures.allOf(jobs.values())
         .completeOnTimeout(null, FINISH_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .join();
   }

@@ -3,11 +3,11 @@ package io.faro.testing.history;
 import io.faro.client.DataLossException;
 import io.faro.client.DataUnavailableException;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.testing.history.Event.Failure;
 import io.faro.testing.history.Event.Interval;
 import java.util.List;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +24,14 @@ public record JobContext(
     if (exception == null) {
       return null;
     }
-    if (exception instanceof CompletionException && exception.getCause() != null) {
-      return toFailure(exception.getCause());
-    }
+    Throwable cause = Futures.unwrapFailure(exception);
     Failure.Type type = Failure.Type.OTHER;
-    if (exception instanceof DataLossException) {
+    if (cause instanceof DataLossException) {
       type = Failure.Type.DATA_LOSS;
-    } else if (exception instanceof DataUnavailableException) {
+    } else if (cause instanceof DataUnavailableException) {
       type = Failure.Type.DATA_UNAVAILABLE;
     }
-    return new Failure(type, exception.toString());
+    return new Failure(type, cause.toString());
   }
 
   public long getTimeMillis() {

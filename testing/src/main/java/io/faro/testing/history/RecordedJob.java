@@ -9,6 +9,7 @@ import io.faro.client.MapCommit;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleReader;
 import io.faro.client.ShuffleSpec;
+import io.faro.core.runtime.Futures;
 import io.faro.testing.history.Event.Operation;
 import io.faro.testing.history.Event.Range;
 import io.faro.testing.load.JobData;
@@ -179,7 +180,7 @@ public final class RecordedJob {
   private CompletableFuture<Void> recordWait(
       Operation operation, Supplier<Stream<CompletableFuture<Void>>> tasks) {
     long startMillis = context.getTimeMillis();
-    return CompletableFuture.allOf(tasks.get().toArray(CompletableFuture<?>[]::new))
+    return Futures.allOf(tasks.get())
         .thenRun(() -> record(new Event.Wait(name, context.getTimeSince(startMillis), operation)));
   }
 

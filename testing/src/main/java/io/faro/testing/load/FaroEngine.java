@@ -10,6 +10,7 @@ import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Credential;
@@ -172,8 +173,7 @@ public final class FaroEngine implements Engine {
   /** Ends the applications, which deletes their data. */
   @Override
   public void close() {
-    CompletableFuture.allOf(
-            applications.stream().map(Application::end).toArray(CompletableFuture<?>[]::new))
+    Futures.allOf(applications.stream().map(Application::end).toList())
         .orTimeout(END_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(
             failure -> {

@@ -1,7 +1,7 @@
 package io.faro.testing.load;
 
+import io.faro.core.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -40,14 +40,10 @@ public record JobRecord(
                     arrivalEpochMillis,
                     (System.nanoTime() - arrivalNanos) / 1e9,
                     outcome,
-                    failure == null ? null : describeFailure(failure)));
+                    failure == null ? null : Futures.unwrapFailure(failure).toString()));
   }
 
   public long computeEndEpochMillis() {
     return arrivalEpochMillis + Math.round(seconds * 1000);
-  }
-
-  private static String describeFailure(Throwable failure) {
-    return String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
   }
 }

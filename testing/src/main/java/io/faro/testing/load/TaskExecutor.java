@@ -1,5 +1,6 @@
 package io.faro.testing.load;
 
+import io.faro.core.runtime.Futures;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -35,10 +36,10 @@ final class TaskExecutor implements Executor, AutoCloseable {
    */
   CompletableFuture<Void> runTasks(
       int taskCount, int slotCount, IntFunction<CompletableFuture<Void>> task) {
-    return CompletableFuture.allOf(
+    return Futures.allOf(
         IntStream.range(0, Math.min(slotCount, taskCount))
             .mapToObj(slot -> runSlot(slot, taskCount, slotCount, task))
-            .toArray(CompletableFuture<?>[]::new));
+            .toList());
   }
 
   private CompletableFuture<Void> runSlot(

@@ -1,9 +1,8 @@
 package io.faro.transport.rpc;
 
+import io.faro.core.runtime.Futures;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RpcError;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 
 /** The failure of a request, reported by the peer or by the connection. It has no stack trace. */
 public final class RpcException extends RuntimeException {
@@ -25,17 +24,13 @@ public final class RpcException extends RuntimeException {
    * INVALID_ARGUMENT}, and other types become {@code INTERNAL}.
    */
   public static RpcException from(Throwable failure) {
-    Throwable cause = failure.getCause();
-    if ((failure instanceof CompletionException || failure instanceof ExecutionException)
-        && cause != null) {
-      return from(cause);
-    }
-    if (failure instanceof RpcException rpcException) {
+    Throwable cause = Futures.unwrapFailure(failure);
+    if (cause instanceof RpcException rpcException) {
       return rpcException;
     }
-    return failure instanceof IllegalArgumentException && failure.getMessage() != null
-        ? new RpcException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, failure.getMessage())
-        : new RpcException(ErrorCode.ERROR_CODE_INTERNAL, failure.toString());
+    return cause instanceof IllegalArgumentException && cause.getMessage() != null
+        ? new RpcException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, cause.getMessage())
+        : new RpcException(ErrorCode.ERROR_CODE_INTERNAL, cause.toString());
   }
 
   public ErrorCode getCode() {

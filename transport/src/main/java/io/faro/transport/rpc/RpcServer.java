@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.net.ByteStream;
@@ -85,10 +86,7 @@ public final class RpcServer implements AutoCloseable {
   public CompletableFuture<Void> stopGracefully() {
     stopListening();
     sessionsById.values().forEach(Session::closeWhenAnswered);
-    return CompletableFuture.allOf(
-        sessionsById.values().stream()
-            .map(Session::getCloseFuture)
-            .toArray(CompletableFuture<?>[]::new));
+    return Futures.allOf(sessionsById.values().stream().map(Session::getCloseFuture).toList());
   }
 
   /** Stops accepting, and closes every connection at once. */

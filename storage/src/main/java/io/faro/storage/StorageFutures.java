@@ -1,5 +1,6 @@
 package io.faro.storage;
 
+import io.faro.core.runtime.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -8,12 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the futures of several disks or runs. */
-final class Futures {
-  private Futures() {}
-
-  static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-  }
+final class StorageFutures {
+  private StorageFutures() {}
 
   /**
    * Waits for all futures, and returns the values of those that succeeded, in order. The others go
@@ -21,7 +18,7 @@ final class Futures {
    */
   static <T> CompletableFuture<List<T>> collectSuccesses(
       List<CompletableFuture<T>> futures, Consumer<StorageException> failureHandler) {
-    return allOf(futures)
+    return Futures.allOf(futures)
         .handle(
             (ignored, firstFailure) -> {
               List<T> values = new ArrayList<>(futures.size());
@@ -29,7 +26,7 @@ final class Futures {
                 try {
                   values.add(future.getNow(null));
                 } catch (CompletionException e) {
-                  failureHandler.accept(unwrap(e));
+                  failureHandler.accept(toStorageException(e));
                 }
               }
               return values;
@@ -52,15 +49,12 @@ final class Futures {
     if (failure == null) {
       future.complete(null);
     } else {
-      future.completeExceptionally(unwrap(failure));
+      future.completeExceptionally(toStorageException(failure));
     }
   }
 
-  static StorageException unwrap(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException && failure.getCause() != null
-            ? failure.getCause()
-            : failure;
+  static StorageException toStorageException(Throwable failure) {
+    Throwable cause = Futures.unwrapFailure(failure);
     return cause instanceof StorageException storageFailure
         ? storageFailure
         : new StorageException(cause.toString(), cause);
