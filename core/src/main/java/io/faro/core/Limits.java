@@ -18,4 +18,12 @@ public final class Limits {
   public static final int MAX_PARTITIONS = 1 << 24;
 
   private Limits() {}
+
+  /** Requires {@code value} to be from {@code min} to {@code max}, both inclusive. */
+  public static void checkRange(String name, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(
+          name + " must be from " + min + " to " + max + ", got " + value);
+    }
+  }
 }

@@ -2,6 +2,7 @@ package io.faro.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.runtime.EventLoop;
@@ -109,7 +110,7 @@ public final class LocalBlockStore implements BlockStore {
 
   @Override
   public boolean tryReserve(long byteCount) {
-    checkRange(byteCount, Long.MAX_VALUE);
+    Limits.checkRange("byteCount", byteCount, 0, Long.MAX_VALUE);
     return lock.call(
         () -> {
           if (!checkpointer.allowsAppends() || byteCount > getAvailableBytes()) {
@@ -125,7 +126,7 @@ public final class LocalBlockStore implements BlockStore {
   public void release(long byteCount) {
     lock.run(
         () -> {
-          checkRange(byteCount, reservedBytes);
+          Limits.checkRange("byteCount", byteCount, 0, reservedBytes);
           reservedBytes -= byteCount;
         });
   }
@@ -314,11 +315,5 @@ public final class LocalBlockStore implements BlockStore {
 
   private static <T> CompletableFuture<T> failClosed() {
     return CompletableFuture.failedFuture(new StorageException("the store is closed"));
-  }
-
-  private static void checkRange(long byteCount, long limit) {
-    if (byteCount < 0 || byteCount > limit) {
-      throw new IllegalArgumentException("byteCount " + byteCount + " is not from 0 to " + limit);
-    }
   }
 }

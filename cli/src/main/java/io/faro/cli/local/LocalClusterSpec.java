@@ -3,6 +3,7 @@ package io.faro.cli.local;
 import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.coordinator.CoordinatorOptions;
+import io.faro.core.Limits;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;
 import io.faro.server.ServerOptions;
@@ -145,9 +146,9 @@ public record LocalClusterSpec(
     }
 
     public LocalClusterSpec build() {
-      requireRange("server count", servers.count, 0, 1_000);
-      requireRange("coordinator count", coordinators.count, 1, 7);
-      requireRange("data directory count", dataDirectoryCount, 1, 64);
+      Limits.checkRange("server count", servers.count, 0, 1_000);
+      Limits.checkRange("coordinator count", coordinators.count, 1, 7);
+      Limits.checkRange("data directory count", dataDirectoryCount, 1, 64);
       if (directory.path().toString().contains(",")) {
         throw new IllegalArgumentException(
             "directory "
@@ -161,13 +162,6 @@ public record LocalClusterSpec(
           dataDirectoryCount,
           restartDelay,
           versionsDirectory);
-    }
-
-    private static void requireRange(String name, int value, int min, int max) {
-      if (value < min || value > max) {
-        throw new IllegalArgumentException(
-            "%s must be from %d to %d, got %d".formatted(name, min, max, value));
-      }
     }
   }
 

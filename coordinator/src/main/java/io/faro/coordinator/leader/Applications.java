@@ -1,5 +1,6 @@
 package io.faro.coordinator.leader;
 
+import io.faro.core.Limits;
 import io.faro.coordinator.CoordinatorSettings;
 import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.coordinator.proto.Change;
@@ -94,8 +95,8 @@ final class Applications {
 
   void renewLease(RenewLeaseRequest request) {
     checkClusterId(request.getClusterId());
-    Checks.checkRange(
-        "the deletion count", request.getDeletionsCount(), MAX_DELETIONS_PER_APPLICATION);
+    Limits.checkRange(
+        "the deletion count", request.getDeletionsCount(), 0, MAX_DELETIONS_PER_APPLICATION);
     ApplicationActivity application = findOrAdopt(request.getApplicationId());
     if (application == null) {
       throw new RpcException(
@@ -184,7 +185,7 @@ final class Applications {
   }
 
   ApplicationList listApplications(ListApplicationsRequest request) {
-    Checks.checkRange("limit", request.getLimit(), MAX_LISTED_APPLICATIONS);
+    Limits.checkRange("limit", request.getLimit(), 0, MAX_LISTED_APPLICATIONS);
     List<ApplicationActivity> listed = new ArrayList<>(runningById.values());
     listed.sort(Comparator.comparingLong(ApplicationActivity::getStoredBytes).reversed());
     if (request.getIncludeEnded()) {

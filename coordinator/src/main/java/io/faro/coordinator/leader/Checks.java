@@ -30,12 +30,6 @@ final class Checks {
     }
   }
 
-  static void checkRange(String field, long value, long max) {
-    if (value < 0 || value > max) {
-      throw new IllegalArgumentException(field + " must be from 0 to " + max + ", got " + value);
-    }
-  }
-
   /** Returns the first 256 code points of free text, with a space for each control character. */
   static String sanitize(String text) {
     StringBuilder result = new StringBuilder();

@@ -6,6 +6,7 @@ import io.faro.coordinator.proto.LockRecord;
 import io.faro.coordinator.proto.LockedServer;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.core.Limits;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.DrainOrder;
@@ -60,7 +61,7 @@ final class MaintenanceLocks {
   }
 
   AcquireLockResponse acquireLock(AcquireLockRequest request) {
-    Checks.checkRange("ttl_millis", request.getTtlMillis(), MAX_TTL_MILLIS);
+    Limits.checkRange("ttl_millis", request.getTtlMillis(), 0, MAX_TTL_MILLIS);
     List<ServerRecord> servers = resolveServersOfOneDomain(request.getServersList());
     String lockId = request.getLockId().isEmpty() ? deriveLockId(servers) : request.getLockId();
     checkExternalLockId(lockId);

@@ -10,6 +10,7 @@ import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.InitialStates;
 import io.faro.core.Address;
+import io.faro.core.Limits;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.MemberEntry;
@@ -66,7 +67,7 @@ final class Membership {
 
   RegisterServerResponse registerServer(RegisterServerRequest request) {
     Checks.checkIdentifier("the server name", request.getName());
-    Checks.checkRange("server_id", request.getServerId(), MAX_SERVER_ID);
+    Limits.checkRange("server_id", request.getServerId(), 0, MAX_SERVER_ID);
     String address = Address.parse(request.getAddress()).toString();
     ServerRecord server = findServerByName(request.getName());
     checkIdentity(request, server);

@@ -7,6 +7,7 @@ import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.core.Limits;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
@@ -55,11 +56,12 @@ final class UpgradeCommands {
   /** Starts an upgrade. It may replace a paused one, whose rollback versions it then keeps. */
   void startUpgrade(StartUpgradeRequest request) {
     Checks.checkIdentifier("request_id", request.getRequestId());
-    Checks.checkRange("wave_size", request.getWaveSize(), MAX_WAVE_SIZE);
-    Checks.checkRange("max_waves", request.getMaxWaves(), MAX_WAVE_SIZE);
-    Checks.checkRange(
+    Limits.checkRange("wave_size", request.getWaveSize(), 0, MAX_WAVE_SIZE);
+    Limits.checkRange("max_waves", request.getMaxWaves(), 0, MAX_WAVE_SIZE);
+    Limits.checkRange(
         "restart_timeout_millis",
         request.getRestartTimeoutMillis(),
+        0,
         MaintenanceLocks.MAX_TTL_MILLIS);
     String targetVersion = request.getTargetVersion();
     if (!targetVersion.isEmpty()) {
@@ -112,7 +114,7 @@ final class UpgradeCommands {
 
   /** Resumes the upgrade, and gives each failed step another attempt. */
   void resumeUpgrade(ResumeUpgradeRequest request) {
-    Checks.checkRange("max_waves", request.getMaxWaves(), MAX_WAVE_SIZE);
+    Limits.checkRange("max_waves", request.getMaxWaves(), 0, MAX_WAVE_SIZE);
     UpgradeRecord.Builder upgrade =
         editUpgrade(
             "resumed", UpgradeState.UPGRADE_STATE_RUNNING, UpgradeState.UPGRADE_STATE_PAUSED);

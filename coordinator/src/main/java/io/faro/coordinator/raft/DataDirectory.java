@@ -1,6 +1,7 @@
 package io.faro.coordinator.raft;
 
 import io.faro.coordinator.proto.PeerIdentity;
+import io.faro.core.Checksums;
 import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,7 +11,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /** A coordinator's data directory, locked against other processes until it is closed. */
 final class DataDirectory implements AutoCloseable {
@@ -44,7 +44,7 @@ final class DataDirectory implements AutoCloseable {
     byte[] content = Files.readAllBytes(file);
     int length = content.length - Integer.BYTES;
     if (length <= 0
-        || ByteBuffer.wrap(content).getInt(length) != computeChecksum(content, length)) {
+        || ByteBuffer.wrap(content).getInt(length) != Checksums.computeCrc32c(content, length)) {
       throw new ConfigurationException(
           file + " is corrupt; erase data-dir, and the coordinator rejoins its group");
     }
@@ -57,7 +57,7 @@ final class DataDirectory implements AutoCloseable {
     byte[] content =
         ByteBuffer.allocate(message.length + Integer.BYTES)
             .put(message)
-            .putInt(computeChecksum(message, message.length))
+            .putInt(Checksums.computeCrc32c(message, message.length))
             .array();
     writeAtomically(path.resolve(IDENTITY_FILE), content);
   }
@@ -93,11 +93,5 @@ final class DataDirectory implements AutoCloseable {
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true);
     }
-  }
-
-  private static int computeChecksum(byte[] content, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(content, 0, length);
-    return (int) checksum.getValue();
   }
 }

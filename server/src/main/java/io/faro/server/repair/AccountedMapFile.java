@@ -1,6 +1,7 @@
 package io.faro.server.repair;
 
 import com.google.protobuf.ByteString;
+import io.faro.core.Checksums;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.Platform;
 import io.faro.storage.BlockStore;
@@ -14,7 +15,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,8 +107,6 @@ public final class AccountedMapFile {
   }
 
   private static int computeChecksum(ByteBuffer content) {
-    CRC32C crc = new CRC32C();
-    crc.update(content.duplicate().clear().position(Integer.BYTES));
-    return (int) crc.getValue();
+    return Checksums.computeCrc32c(content, Integer.BYTES, content.limit() - Integer.BYTES);
   }
 }

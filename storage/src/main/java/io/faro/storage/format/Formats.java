@@ -1,12 +1,12 @@
 package io.faro.storage.format;
 
+import io.faro.core.Checksums;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 
 /**
  * What the disk formats share. Each structure starts with an int32 magic number, an int32 CRC32C of
@@ -54,12 +54,6 @@ public final class Formats {
     }
   }
 
-  static int computeChecksum(ByteBuffer buffer, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(buffer.slice(offset, length));
-    return (int) crc.getValue();
-  }
-
   static <T> List<T> getList(ByteBuffer buffer, Function<ByteBuffer, T> elementDecoder) {
     List<T> elements = new ArrayList<>();
     for (int count = getLength(buffer); count > 0; count--) {
@@ -100,6 +94,6 @@ public final class Formats {
   }
 
   private static int computeSealChecksum(ByteBuffer buffer) {
-    return computeChecksum(buffer, VERSION_OFFSET, buffer.limit() - VERSION_OFFSET);
+    return Checksums.computeCrc32c(buffer, VERSION_OFFSET, buffer.limit() - VERSION_OFFSET);
   }
 }

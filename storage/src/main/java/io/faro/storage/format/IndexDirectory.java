@@ -1,5 +1,6 @@
 package io.faro.storage.format;
 
+import io.faro.core.Checksums;
 import java.nio.ByteBuffer;
 
 /**
@@ -37,12 +38,12 @@ public final class IndexDirectory {
 
   /** Returns the checksum of the directory at the start of {@code index}. */
   public static int computeChecksum(ByteBuffer index, int blockCount) {
-    return Formats.computeChecksum(index, 0, getByteCount(blockCount));
+    return Checksums.computeCrc32c(index, 0, getByteCount(blockCount));
   }
 
   /** Checks the checksum, and that each chunk lies within an index of {@code indexBytes}. */
   public void verify(int expectedChecksum, int indexBytes) throws CorruptDataException {
-    if (Formats.computeChecksum(rows, 0, chunkCount * ROW_BYTES) != expectedChecksum) {
+    if (Checksums.computeCrc32c(rows, 0, chunkCount * ROW_BYTES) != expectedChecksum) {
       throw new CorruptDataException("the index directory fails its checksum");
     }
     for (int chunk = 0; chunk < chunkCount; chunk++) {

@@ -3,6 +3,7 @@ package io.faro.storage.format;
 import static io.faro.storage.format.IndexDirectory.CHUNK_ENTRIES;
 import static io.faro.storage.format.IndexDirectory.ROW_BYTES;
 
+import io.faro.core.Checksums;
 import io.faro.core.block.BlockFormat;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -65,7 +66,7 @@ public final class IndexEncoder {
     entryCount++;
     if (entryCount % CHUNK_ENTRIES == 0 || entryCount == summary.blockCount()) {
       int checksum =
-          Formats.computeChecksum(ByteBuffer.wrap(bytes), chunkStart, position - chunkStart);
+          Checksums.computeCrc32c(ByteBuffer.wrap(bytes), chunkStart, position - chunkStart);
       rows.putInt(row + IndexDirectory.END_OFFSET, position);
       rows.putInt(row + IndexDirectory.CHECKSUM_OFFSET, checksum);
     }

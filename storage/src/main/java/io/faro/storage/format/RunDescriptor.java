@@ -1,6 +1,7 @@
 package io.faro.storage.format;
 
 import io.faro.core.Durability;
+import io.faro.core.Limits;
 import io.faro.core.placement.GroupPlacement;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -60,10 +61,10 @@ public record RunDescriptor(
             buffer.getInt(),
             buffer.getInt());
     int blockCount = run.summary.blockCount();
-    checkRange("runId", run.runId, 1, MAX_RUN_ID);
-    checkRange("blockCount", blockCount, 1, RunSummary.MAX_BLOCKS);
-    checkRange("dataBytes", run.summary.dataBytes(), blockCount, MAX_DATA_BYTES);
-    checkRange(
+    Limits.checkRange("runId", run.runId, 1, MAX_RUN_ID);
+    Limits.checkRange("blockCount", blockCount, 1, RunSummary.MAX_BLOCKS);
+    Limits.checkRange("dataBytes", run.summary.dataBytes(), blockCount, MAX_DATA_BYTES);
+    Limits.checkRange(
         "indexBytes",
         run.indexBytes,
         IndexDirectory.getByteCount(blockCount),
@@ -88,11 +89,5 @@ public record RunDescriptor(
     Durability durability = buffer.get() != 0 ? Durability.DISK : Durability.REPLICATED;
     return new GroupPlacement(
         shuffleId, startPartition, endPartition, splitLevel, slot, pinnedIds, durability);
-  }
-
-  private static void checkRange(String name, long value, long min, long max) {
-    if (value < min || value > max) {
-      throw new IllegalArgumentException(name + " " + value + " is not from " + min + " to " + max);
-    }
   }
 }

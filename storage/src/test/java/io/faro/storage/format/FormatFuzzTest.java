@@ -2,6 +2,7 @@ package io.faro.storage.format;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.Checksums;
 import io.faro.core.Durability;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
@@ -62,7 +63,7 @@ class FormatFuzzTest {
   void decodesOrRejectsMutations(Format format) throws CorruptDataException {
     ByteBuffer original = format.encoded;
     assertThat(format.decoder.decode(original)).isEqualTo(format.value);
-    int salt = original.getInt(4) ^ Formats.computeChecksum(original, 8, original.limit() - 8);
+    int salt = original.getInt(4) ^ Checksums.computeCrc32c(original, 8, original.limit() - 8);
     int rejectedCount = 0;
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       Random random = new Random(seed);
@@ -113,7 +114,7 @@ class FormatFuzzTest {
       int start = directory.getStart(chunk);
       index.putInt(
           chunk * IndexDirectory.ROW_BYTES + IndexDirectory.CHECKSUM_OFFSET,
-          Formats.computeChecksum(index, start, directory.getEnd(chunk) - start));
+          Checksums.computeCrc32c(index, start, directory.getEnd(chunk) - start));
       decoder.open(chunk, bytes, start);
       while (decoder.next()) {
         long end = (long) decoder.getDataOffset() + decoder.getBlockLength();

@@ -1,10 +1,10 @@
 package io.faro.transport.rpc;
 
 import com.google.protobuf.MessageLite;
+import io.faro.core.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 
 /**
  * The part of a frame that precedes its payload. Numbers are big-endian.
@@ -51,14 +51,8 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
     ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
     prefix.putShort(MAGIC).put(VERSION).put((byte) kind).putShort((short) methodId);
     prefix.putInt(requestId).putInt(header.length).putInt(payloadLength);
-    prefix.putInt(computeChecksum(header, header.length));
-    prefix.putInt(computeChecksum(prefix.array(), PREFIX_CHECKSUM_OFFSET));
+    prefix.putInt(Checksums.computeCrc32c(header, header.length));
+    prefix.putInt(Checksums.computeCrc32c(prefix.array(), PREFIX_CHECKSUM_OFFSET));
     return Unpooled.wrappedBuffer(prefix.array(), header);
-  }
-
-  static int computeChecksum(byte[] bytes, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, 0, length);
-    return (int) crc.getValue();
   }
 }

@@ -1,5 +1,6 @@
 package io.faro.transport.rpc;
 
+import io.faro.core.Checksums;
 import io.faro.core.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -165,7 +166,7 @@ final class FrameDecoder {
   }
 
   private void checkChecksum(int offset, byte[] bytes, int length) throws ProtocolException {
-    if (prefix.getInt(offset) != Frame.computeChecksum(bytes, length)) {
+    if (prefix.getInt(offset) != Checksums.computeCrc32c(bytes, length)) {
       throw new ProtocolException("frame checksum mismatch");
     }
   }
