@@ -5,6 +5,7 @@ import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
+import io.faro.core.LocalFiles;
 import io.faro.testing.harness.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -71,7 +72,7 @@ final class SparkEnvironment implements AutoCloseable {
     for (int index = 0; index < cluster.getServers().size(); index++) {
       killServer(index);
       for (Path dataDirectory : cluster.getServers().get(index).getDataDirectories()) {
-        TemporaryDirectory.deleteRecursively(dataDirectory);
+        LocalFiles.deleteRecursively(dataDirectory);
         Files.createDirectory(dataDirectory);
       }
     }

@@ -6,12 +6,11 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.supervisor.ClassDataArchive;
+import io.faro.core.LocalFiles;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 
 /** Loads the classes of a start-up, by running a coordinator, a server and commands in one JVM. */
 final class TrainingRun {
@@ -25,11 +24,7 @@ final class TrainingRun {
     try {
       return ClassDataArchive.create(TrainingRun.class, directory);
     } finally {
-      try (Stream<Path> files = Files.walk(directory)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(file);
-        }
-      }
+      LocalFiles.deleteRecursively(directory);
     }
   }
 

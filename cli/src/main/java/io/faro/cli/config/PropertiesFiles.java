@@ -2,8 +2,8 @@ package io.faro.cli.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.faro.core.LocalFiles;
 import io.faro.core.config.ConfigurationException;
-import io.faro.transport.auth.SecretFiles;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
@@ -51,7 +51,7 @@ public final class PropertiesFiles {
                 .append('=')
                 .append(value.replace("\\", "\\\\").replace("\n", "\\n").replace("\r", "\\r"))
                 .append('\n'));
-    SecretFiles.write(file, text.toString());
+    LocalFiles.writeAtomically(file, text.toString().getBytes(UTF_8));
   }
 
   /** Sets {@code key} in {@code entries}, replacing an entry whose key differs only in case. */

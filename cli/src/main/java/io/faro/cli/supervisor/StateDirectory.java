@@ -1,6 +1,8 @@
 package io.faro.cli.supervisor;
 
-import io.faro.transport.auth.SecretFiles;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.faro.core.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -42,7 +44,7 @@ public record StateDirectory(Path path) {
   }
 
   public void write(VersionFile file, String version) throws IOException {
-    SecretFiles.write(resolve(file), version + "\n");
+    LocalFiles.writeAtomically(resolve(file), (version + "\n").getBytes(UTF_8));
   }
 
   public void delete(VersionFile file) throws IOException {

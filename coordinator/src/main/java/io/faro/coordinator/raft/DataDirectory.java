@@ -2,13 +2,13 @@ package io.faro.coordinator.raft;
 
 import io.faro.coordinator.proto.PeerIdentity;
 import io.faro.core.Checksums;
+import io.faro.core.LocalFiles;
 import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 
@@ -59,7 +59,7 @@ final class DataDirectory implements AutoCloseable {
             .put(message)
             .putInt(Checksums.computeCrc32c(message, message.length))
             .array();
-    writeAtomically(path.resolve(IDENTITY_FILE), content);
+    LocalFiles.writeDurably(path.resolve(IDENTITY_FILE), content);
   }
 
   void deleteIdentity() throws IOException {
@@ -71,14 +71,6 @@ final class DataDirectory implements AutoCloseable {
     return path.resolve("raft-" + identity.getPeerId());
   }
 
-  static void writeAtomically(Path file, byte[] content) throws IOException {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
-    Files.write(temporaryFile, content);
-    sync(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    sync(file.resolveSibling("."));
-  }
-
   @Override
   public void close() throws IOException {
     lockChannel.close();
@@ -87,11 +79,5 @@ final class DataDirectory implements AutoCloseable {
   @Override
   public String toString() {
     return path.toString();
-  }
-
-  private static void sync(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file)) {
-      channel.force(true);
-    }
   }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.faro.coordinator.proto.ChangeBatch;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.core.LocalFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -81,7 +82,7 @@ final class RaftStateMachine extends BaseStateMachine {
   public long takeSnapshot() throws IOException {
     TermIndex position = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    DataDirectory.writeAtomically(file.toPath(), getSnapshot().toByteArray());
+    LocalFiles.writeDurably(file.toPath(), getSnapshot().toByteArray());
     FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
     return position.getIndex();

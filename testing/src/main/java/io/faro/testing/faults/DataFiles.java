@@ -1,7 +1,7 @@
 package io.faro.testing.faults;
 
 import io.faro.cli.local.LocalNode;
-import io.faro.testing.harness.TemporaryDirectory;
+import io.faro.core.LocalFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ final class DataFiles {
 
   static void erase(LocalNode node) throws IOException {
     for (Path directory : node.getDataDirectories()) {
-      TemporaryDirectory.deleteRecursively(directory);
+      LocalFiles.deleteRecursively(directory);
       Files.createDirectory(directory);
     }
   }
@@ -33,7 +33,7 @@ final class DataFiles {
 
   static void restoreBackup(LocalNode node) throws IOException {
     for (Path directory : node.getDataDirectories()) {
-      TemporaryDirectory.deleteRecursively(directory);
+      LocalFiles.deleteRecursively(directory);
       Files.move(getBackupDirectory(directory), directory);
     }
   }

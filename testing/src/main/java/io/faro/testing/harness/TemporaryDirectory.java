@@ -1,11 +1,10 @@
 package io.faro.testing.harness;
 
+import io.faro.core.LocalFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,15 +19,6 @@ public final class TemporaryDirectory implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
-  /** Deletes {@code directory} and everything in it. */
-  public static void deleteRecursively(Path directory) throws IOException {
-    try (Stream<Path> paths = Files.walk(directory)) {
-      for (Path file : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(file);
-      }
-    }
-  }
-
   Path createSubdirectory() throws IOException {
     return Files.createTempDirectory(path, null);
   }
@@ -41,7 +31,7 @@ public final class TemporaryDirectory implements AutoCloseable {
   public synchronized void close() {
     try {
       if (Files.exists(path)) {
-        deleteRecursively(path);
+        LocalFiles.deleteRecursively(path);
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Cannot delete {}: {}", path, e.toString());

@@ -12,8 +12,8 @@ import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.coordinator.CoordinatorOptions;
 import io.faro.coordinator.CoordinatorProcess;
+import io.faro.core.LocalFiles;
 import io.faro.core.config.Configuration;
-import io.faro.testing.harness.TemporaryDirectory;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ApplicationStatus;
@@ -107,7 +107,7 @@ class CoordinatorGroupIT {
     cluster.getCoordinators().forEach(LocalNode::terminate);
     for (LocalNode node : cluster.getCoordinators()) {
       stop(node);
-      TemporaryDirectory.deleteRecursively(getDataDirectory(node));
+      LocalFiles.deleteRecursively(getDataDirectory(node));
       cluster.getCoordinators().forEach(LocalNode::release);
       waitForGroup(3);
       registerApplications();
@@ -164,7 +164,7 @@ class CoordinatorGroupIT {
 
     for (LocalNode node : List.of(leader, secondFollower)) {
       stop(node);
-      TemporaryDirectory.deleteRecursively(getDataDirectory(node));
+      LocalFiles.deleteRecursively(getDataDirectory(node));
     }
     restoreDisk(survivor, backup);
     leader.release();
@@ -314,7 +314,7 @@ class CoordinatorGroupIT {
 
   private static void restoreDisk(LocalNode node, Path backup) throws IOException {
     stop(node);
-    TemporaryDirectory.deleteRecursively(getDataDirectory(node));
+    LocalFiles.deleteRecursively(getDataDirectory(node));
     copyDirectory(backup, getDataDirectory(node));
     node.release();
   }

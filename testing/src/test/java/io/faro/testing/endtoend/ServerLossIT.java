@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.faro.cli.local.LocalNode;
 import io.faro.client.DataLossException;
 import io.faro.core.Durability;
-import io.faro.testing.harness.TemporaryDirectory;
+import io.faro.core.LocalFiles;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobOutcome;
 import io.faro.testing.load.JobSpec;
@@ -87,7 +87,7 @@ class ServerLossIT extends EndToEndTestBase {
       server.hold();
       server.kill();
       for (Path directory : server.getDataDirectories()) {
-        TemporaryDirectory.deleteRecursively(directory);
+        LocalFiles.deleteRecursively(directory);
         Files.createDirectory(directory);
       }
     }
