@@ -2,6 +2,7 @@ package io.faro.server;
 
 import io.faro.core.Version;
 import io.faro.storage.DiskStatus;
+import io.faro.transport.Display;
 import io.faro.transport.proto.ServerPhase;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -50,7 +51,7 @@ final class ServerMetrics {
     addGauge("version", "The running version", Tags.of("version", Version.CURRENT), s -> 1);
     for (ServerPhase phase : ServerPhase.values()) {
       if (phase != ServerPhase.UNRECOGNIZED) {
-        Tags tags = Tags.of("phase", ServerStatus.toLabel(phase));
+        Tags tags = Tags.of("phase", Display.formatEnum(phase));
         addGauge("phase", "1 for the current phase", tags, s -> s.phase() == phase ? 1 : 0);
       }
     }

@@ -1,6 +1,7 @@
 package io.faro.server;
 
 import io.faro.core.runtime.Platform;
+import io.faro.transport.Display;
 import io.faro.transport.http.HttpRoute;
 import io.faro.transport.http.HttpRoute.Response;
 import io.faro.transport.proto.ServerPhase;
@@ -47,7 +48,7 @@ final class ServerRoutes {
             status ->
                 Response.ofText(
                     isSuccess.test(status.phase()) ? 200 : 503,
-                    ServerStatus.toLabel(status.phase()) + "\n"));
+                    Display.formatEnum(status.phase()) + "\n"));
   }
 
   private CompletableFuture<Response> scrape() {

@@ -28,11 +28,6 @@ public record ServerStatus(
     List<DiskStatus> disks,
     Map<String, Long> requestCounts,
     Counters counters) {
-  /** Returns the name of {@code phase} in metrics and HTTP responses. */
-  static String toLabel(ServerPhase phase) {
-    return phase.name().replace("SERVER_PHASE_", "").toLowerCase(Locale.ROOT);
-  }
-
   ServerLoad toLoad() {
     ServerLoad.Builder load =
         ServerLoad.newBuilder()

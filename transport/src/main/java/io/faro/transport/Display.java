@@ -10,6 +10,7 @@ import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Locale;
 import java.util.function.ToLongFunction;
 
@@ -39,6 +40,12 @@ public final class Display {
     int exponent = (63 - Long.numberOfLeadingZeros(bytes)) / 10;
     double amount = (double) bytes / (1L << (10 * exponent));
     return String.format(Locale.ROOT, "%.1f %s", amount, SIZE_UNITS[exponent - 1]);
+  }
+
+  /** Formats the sum of {@code field} over {@code servers}. */
+  public static String formatTotalBytes(
+      List<ServerStatus> servers, ToLongFunction<ServerStatus> field) {
+    return formatBytes(servers.stream().mapToLong(field).sum());
   }
 
   public static String formatMillis(long millis) {

@@ -70,11 +70,6 @@ public final class LocalNode {
     return supervisor.isReady();
   }
 
-  /** Waits until {@link #isReady}. Fails with the end of the log if the node cannot start. */
-  public void awaitReady() throws IOException, InterruptedException {
-    StartupWait.awaitNodes(List.of(this), this::isReady);
-  }
-
   /** Keeps the node down after its next exit, until {@link #release}. It does not stop the node. */
   public void hold() {
     supervisor.hold();

@@ -3,6 +3,7 @@ package io.faro.cli.output;
 import static io.faro.transport.Display.formatBytes;
 import static io.faro.transport.Display.formatEnum;
 import static io.faro.transport.Display.formatMillis;
+import static io.faro.transport.Display.formatTotalBytes;
 import static io.faro.transport.Display.sumDisks;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -25,7 +26,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 
 /** Formats status messages for a terminal. */
 public final class StatusText {
@@ -43,17 +43,22 @@ public final class StatusText {
                 "Buffer",
                 "%s dirty, %s used of %s"
                     .formatted(
-                        sumBytes(servers, server -> server.getLoad().getDirtyBytes()),
-                        sumBytes(servers, server -> server.getLoad().getBufferUsedBytes()),
-                        sumBytes(servers, server -> server.getLoad().getBufferCapacityBytes())))
+                        formatTotalBytes(servers, server -> server.getLoad().getDirtyBytes()),
+                        formatTotalBytes(servers, server -> server.getLoad().getBufferUsedBytes()),
+                        formatTotalBytes(
+                            servers, server -> server.getLoad().getBufferCapacityBytes())))
             .addRow(
                 "Disk",
                 "%s stored, %s free, format %d"
                     .formatted(
-                        sumBytes(servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
-                        sumBytes(servers, server -> sumDisks(server, DiskReport::getFreeBytes)),
+                        formatTotalBytes(
+                            servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
+                        formatTotalBytes(
+                            servers, server -> sumDisks(server, DiskReport::getFreeBytes)),
                         status.getDiskFormat()))
-            .addRow("Under-replicated", sumBytes(servers, ServerStatus::getUnderReplicatedBytes))
+            .addRow(
+                "Under-replicated",
+                formatTotalBytes(servers, ServerStatus::getUnderReplicatedBytes))
             .addRow("Applications", status.getApplicationCount())
             .toString());
     sections.add(formatCoordinators(status.getCoordinatorsList()));
@@ -208,9 +213,5 @@ public final class StatusText {
     return servers.stream().collect(groupingBy(key, TreeMap::new, counting())).entrySet().stream()
         .map(entry -> entry.getKey() + ": " + entry.getValue())
         .collect(joining(", "));
-  }
-
-  private static String sumBytes(List<ServerStatus> servers, ToLongFunction<ServerStatus> field) {
-    return formatBytes(servers.stream().mapToLong(field).sum());
   }
 }

@@ -3,6 +3,7 @@ package io.faro.coordinator.page;
 import static io.faro.transport.Display.formatBytes;
 import static io.faro.transport.Display.formatEnum;
 import static io.faro.transport.Display.formatMillis;
+import static io.faro.transport.Display.formatTotalBytes;
 import static io.faro.transport.Display.sumDisks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -24,7 +25,6 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Renders the status page. It has no scripts, and reloads itself. */
@@ -78,17 +78,19 @@ public final class StatusPage {
         Html.of(total, status.getApplicationCount(), "running applications"),
         Html.of(
             total,
-            sumBytes(servers, server -> server.getLoad().getDirtyBytes()),
+            formatTotalBytes(servers, server -> server.getLoad().getDirtyBytes()),
             "unflushed, of "
-                + sumBytes(servers, server -> server.getLoad().getBufferCapacityBytes())),
+                + formatTotalBytes(servers, server -> server.getLoad().getBufferCapacityBytes())),
         Html.of(
             total,
-            sumBytes(servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
+            formatTotalBytes(servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
             "on disk, "
-                + sumBytes(servers, server -> sumDisks(server, DiskReport::getFreeBytes))
+                + formatTotalBytes(servers, server -> sumDisks(server, DiskReport::getFreeBytes))
                 + " free"),
         Html.of(
-            total, sumBytes(servers, ServerStatus::getUnderReplicatedBytes), "under-replicated"));
+            total,
+            formatTotalBytes(servers, ServerStatus::getUnderReplicatedBytes),
+            "under-replicated"));
   }
 
   private static Html renderUpgrade(UpgradeStatus upgrade) {
@@ -245,10 +247,6 @@ public final class StatusPage {
 
   private static Html renderTable(Stream<Html> rows, Object... headers) {
     return Html.of("<table>%s%s</table>", Html.createRow("th", headers), Html.concat(rows));
-  }
-
-  private static String sumBytes(List<ServerStatus> servers, ToLongFunction<ServerStatus> field) {
-    return formatBytes(servers.stream().mapToLong(field).sum());
   }
 
   private static String readResource(String name) {
