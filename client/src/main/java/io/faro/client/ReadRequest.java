@@ -46,16 +46,16 @@ public final class ReadRequest {
     if (streamKeys.length == 0) {
       return -1;
     }
-    int attemptIndex = search(attemptIds, attemptId, attemptId - attemptIds[0]);
+    int attemptIndex = findIndex(attemptIds, attemptId, attemptId - attemptIds[0]);
     if (attemptIndex < 0) {
       return -1;
     }
     long denseIndex = ((long) partition - getPartition(0)) * attemptIds.length + attemptIndex;
-    return search(streamKeys, toStreamKey(partition, attemptIndex), denseIndex);
+    return findIndex(streamKeys, toStreamKey(partition, attemptIndex), denseIndex);
   }
 
   /** A binary search that first tries the index that {@code value} has if there are no gaps. */
-  private static int search(long[] values, long value, long denseIndex) {
+  private static int findIndex(long[] values, long value, long denseIndex) {
     return denseIndex >= 0 && denseIndex < values.length && values[(int) denseIndex] == value
         ? (int) denseIndex
         : Arrays.binarySearch(values, value);
@@ -91,7 +91,7 @@ public final class ReadRequest {
       long[] streamKeys = new long[attemptIds.size()];
       for (int index = 0; index < streamKeys.length; index++) {
         long attemptId = attemptIds.getLong(index);
-        int attemptIndex = search(distinctIds, attemptId, attemptId - distinctIds[0]);
+        int attemptIndex = findIndex(distinctIds, attemptId, attemptId - distinctIds[0]);
         hints[attemptIndex] = locationHints.getInt(index);
         streamKeys[index] = toStreamKey(partitions.getInt(index), attemptIndex);
       }

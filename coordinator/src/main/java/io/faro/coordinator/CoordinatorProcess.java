@@ -122,7 +122,7 @@ public final class CoordinatorProcess {
                 },
                 "faro-shutdown"));
     try {
-      exitCode.complete(process.serve(lifecycle));
+      exitCode.complete(process.serveRequests(lifecycle));
     } catch (ConfigurationException e) {
       LOG.error("{}", e.getMessage());
       exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
@@ -133,12 +133,12 @@ public final class CoordinatorProcess {
     return exitCode.join();
   }
 
-  private int serve(NodeLifecycle lifecycle) throws IOException {
+  private int serveRequests(NodeLifecycle lifecycle) throws IOException {
     Supplier<KeyRing> keyRing =
         ReloadingValue.of(configuration.get(CoordinatorOptions.CLUSTER_KEY_FILE), KeyRing::load);
     Address address = getAdvertisedAddress(configuration);
     Optional<Address> httpAddress = configuration.find(CoordinatorOptions.HTTP_ADDRESS);
-    try (Platform platform = new SystemPlatform((thread, failure) -> fail(failure));
+    try (Platform platform = new SystemPlatform((thread, failure) -> stopForFailure(failure));
         NettyNetwork network = new NettyNetwork(IO_THREAD_COUNT, Tls.forNode(configuration));
         RaftNode node =
             new RaftNode(
@@ -223,7 +223,7 @@ public final class CoordinatorProcess {
     return stopRequest.complete(new StopRequest(exitCode, targetVersion));
   }
 
-  private void fail(Throwable failure) {
+  private void stopForFailure(Throwable failure) {
     if (requestStop(NodeLifecycle.EXIT_FAILED, "")) {
       LOG.error("The coordinator failed", failure);
     }
@@ -264,7 +264,7 @@ public final class CoordinatorProcess {
 
     @Override
     public void onFailed(Throwable failure) {
-      fail(failure);
+      stopForFailure(failure);
     }
   }
 }

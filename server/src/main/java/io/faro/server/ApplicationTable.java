@@ -60,7 +60,8 @@ final class ApplicationTable {
 
   /** Adds to the wait times of an application that {@link #authorize} has just accepted. */
   synchronized void addWaitTimes(long applicationId, WaitTimes waitTimes) {
-    waitTimesByActiveId.computeIfPresent(applicationId, (id, total) -> add(total, waitTimes));
+    waitTimesByActiveId.computeIfPresent(
+        applicationId, (id, total) -> sumWaitTimes(total, waitTimes));
   }
 
   /** Returns what the store holds, and the activity since the previous inventory. */
@@ -118,7 +119,7 @@ final class ApplicationTable {
     return ApplicationUsage.newBuilder().setApplicationId(applicationId);
   }
 
-  private static WaitTimes add(WaitTimes first, WaitTimes second) {
+  private static WaitTimes sumWaitTimes(WaitTimes first, WaitTimes second) {
     return WaitTimes.newBuilder()
         .setFlowControlMillis(first.getFlowControlMillis() + second.getFlowControlMillis())
         .setWriteRedirectMillis(first.getWriteRedirectMillis() + second.getWriteRedirectMillis())

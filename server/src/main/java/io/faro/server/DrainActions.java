@@ -63,12 +63,12 @@ final class DrainActions implements DrainController.Actions {
 
   @Override
   public void exit() {
-    CompletableFuture<Void> answered =
+    CompletableFuture<Void> responsesSent =
         limitWait(state.rpcServer.stopGracefully(), ACCEPTED_READ_TIMEOUT);
     CompletableFuture<Void> saved = saveAccountedMap();
     limitWait(heartbeatSender.get(), LAST_HEARTBEAT_TIMEOUT)
         .thenCompose(ignored -> saved)
-        .thenCompose(ignored -> answered)
+        .thenCompose(ignored -> responsesSent)
         .thenCompose(ignored -> recordUnreportedLoss())
         .whenCompleteAsync((ignored, failure) -> onExit.run(), state.loop);
   }

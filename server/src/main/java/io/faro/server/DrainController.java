@@ -60,13 +60,13 @@ final class DrainController {
   /** Drains and exits. It cannot be withdrawn. */
   void requestExit() {
     exitRequested = true;
-    advance();
+    advanceState();
   }
 
   /** Drains and keeps serving reads while {@code hold} is set, and resumes when it is cleared. */
   void setHold(boolean hold) {
     holdRequested = hold;
-    advance();
+    advanceState();
   }
 
   boolean isExitRequested() {
@@ -82,7 +82,7 @@ final class DrainController {
     return failure;
   }
 
-  private void advance() {
+  private void advanceState() {
     if (stepInProgress || state == State.EXITING) {
       return;
     }
@@ -93,14 +93,14 @@ final class DrainController {
     } else if (state != State.DRAINED) {
       flush();
     } else if (exitRequested) {
-      enter(State.EXITING);
+      enterState(State.EXITING);
       actions.exit();
     }
   }
 
   private void flush() {
     stepInProgress = true;
-    enter(State.DRAINING);
+    enterState(State.DRAINING);
     actions
         .flush()
         .whenCompleteAsync(
@@ -122,7 +122,7 @@ final class DrainController {
 
   private void resume() {
     stepInProgress = true;
-    enter(State.RESUMING);
+    enterState(State.RESUMING);
     actions.setEvacuating(false);
     actions
         .resume()
@@ -140,8 +140,8 @@ final class DrainController {
   private void finishStep(State reachedState) {
     stepInProgress = false;
     failure = "";
-    enter(reachedState);
-    advance();
+    enterState(reachedState);
+    advanceState();
   }
 
   private void retryStep(String reason) {
@@ -154,11 +154,11 @@ final class DrainController {
         RETRY_DELAY,
         () -> {
           stepInProgress = false;
-          advance();
+          advanceState();
         });
   }
 
-  private void enter(State newState) {
+  private void enterState(State newState) {
     if (state != newState) {
       LOG.info("Drain state: {}", newState);
       state = newState;

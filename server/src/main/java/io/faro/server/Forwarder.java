@@ -64,13 +64,13 @@ final class Forwarder {
     CompletableFuture<PushResponse> merged = NOTHING_FORWARDED;
     for (Map.Entry<Integer, Batch> entry : batchesByPeer.entrySet()) {
       merged =
-          send(entry.getKey(), request, entry.getValue())
+          sendBatch(entry.getKey(), request, entry.getValue())
               .thenCombine(merged, (next, total) -> total.toBuilder().mergeFrom(next).build());
     }
     return merged;
   }
 
-  private CompletableFuture<PushResponse> send(int peerId, PushRequest original, Batch batch) {
+  private CompletableFuture<PushResponse> sendBatch(int peerId, PushRequest original, Batch batch) {
     ByteBuf blocks = Unpooled.wrappedBuffer(batch.blocks.toArray(ByteBuf[]::new));
     Member peer = clusterMap.findMember(peerId);
     if (peer == null) {
@@ -93,14 +93,15 @@ final class Forwarder {
                         .thenApply(
                             reply -> {
                               reply.payload().release();
-                              return translate(reply.response(), batch.sliceIndexes);
+                              return translateResponse(reply.response(), batch.sliceIndexes);
                             }))
         .exceptionally(failure -> PushResponse.getDefaultInstance())
         .whenComplete((response, failure) -> blocks.release());
   }
 
   /** Converts a peer's response to the slice indexes of the writer's push. */
-  private static PushResponse translate(PushResponse peerResponse, List<Integer> sliceIndexes) {
+  private static PushResponse translateResponse(
+      PushResponse peerResponse, List<Integer> sliceIndexes) {
     PushResponse.Builder response = PushResponse.newBuilder();
     for (int index = 0; index < sliceIndexes.size(); index++) {
       if (!peerResponse.getDeletedSliceIndexesList().contains(index)) {

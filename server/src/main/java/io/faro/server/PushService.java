@@ -234,7 +234,7 @@ final class PushService {
     @Override
     public void onPayload(ByteBuf payload) {
       try {
-        AppendResult result = append(payload);
+        AppendResult result = appendPayload(payload);
         PushResponse.Builder response = recordSlices(result);
         int byteCount = payload.readableBytes();
         // A forward retains the payload, which stays within the budget through the reservation.
@@ -270,7 +270,7 @@ final class PushService {
       finishPush();
     }
 
-    private AppendResult append(ByteBuf payload) {
+    private AppendResult appendPayload(ByteBuf payload) {
       int byteCount = payload.readableBytes();
       if (!store.tryReserve(byteCount)) {
         throw phase.acceptsPushes() ? newNoCreditException(byteCount) : phase.newRejection();

@@ -64,7 +64,7 @@ final class ReadService {
 
   void locate(Call<LocateRequest, LocateResponse> call) {
     LocateRequest request = call.getRequest();
-    ShuffleKey shuffle = authorize(call, request.getApplicationId(), request.getShuffleId());
+    ShuffleKey shuffle = authorizeRead(call, request.getApplicationId(), request.getShuffleId());
     LocateQuery query =
         new LocateQuery(
             shuffle,
@@ -72,7 +72,7 @@ final class ReadService {
             AttemptSet.decode(request.getAttempts().asReadOnlyByteBuffer()),
             request.getMaxInlineBytes(),
             request.getCursor());
-    serve(
+    serveRead(
         call,
         shuffle,
         query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
@@ -81,9 +81,9 @@ final class ReadService {
 
   void fetch(Call<FetchRequest, FetchResponse> call) {
     FetchRequest request = call.getRequest();
-    ShuffleKey shuffle = authorize(call, request.getApplicationId(), request.getShuffleId());
+    ShuffleKey shuffle = authorizeRead(call, request.getApplicationId(), request.getShuffleId());
     BlockIndex entries = BlockIndex.decode(request.getBlockIndex().asReadOnlyByteBuffer());
-    serve(
+    serveRead(
         call,
         shuffle,
         sumBlockBytes(entries),
@@ -95,9 +95,9 @@ final class ReadService {
 
   void checkReportedBlocks(Call<CorruptionReport, Empty> call) {
     CorruptionReport report = call.getRequest();
-    ShuffleKey shuffle = authorize(call, report.getApplicationId(), report.getShuffleId());
+    ShuffleKey shuffle = authorizeRead(call, report.getApplicationId(), report.getShuffleId());
     BlockIndex entries = BlockIndex.decode(report.getBlockIndex().asReadOnlyByteBuffer());
-    serve(
+    serveRead(
         call,
         shuffle,
         sumBlockBytes(entries),
@@ -112,13 +112,13 @@ final class ReadService {
     return budget;
   }
 
-  private ShuffleKey authorize(Call<?, ?> call, long applicationId, int shuffleId) {
+  private ShuffleKey authorizeRead(Call<?, ?> call, long applicationId, int shuffleId) {
     applications.authorize(call, applicationId);
     phase.checkReadable();
     return new ShuffleKey(applicationId, shuffleId);
   }
 
-  private <Q extends MessageLite, R extends MessageLite> void serve(
+  private <Q extends MessageLite, R extends MessageLite> void serveRead(
       Call<Q, R> call,
       ShuffleKey shuffle,
       long maxResponseBytes,
@@ -132,7 +132,7 @@ final class ReadService {
             call.getSession()::isOpen);
     reserved
         .thenCompose(
-            reservation -> read.get().thenCompose(reply -> respond(call, reply, reservation)))
+            reservation -> read.get().thenCompose(reply -> sendReply(call, reply, reservation)))
         .whenComplete(
             (ignored, failure) -> {
               reserved.thenAccept(Reservation::release);
@@ -142,7 +142,7 @@ final class ReadService {
             });
   }
 
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Void> respond(
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Void> sendReply(
       Call<Q, R> call, Reply<R> reply, Reservation reservation) {
     ByteBuf payload = reply.payload();
     long responseBytes = payload.capacity() + (long) reply.response().getSerializedSize();

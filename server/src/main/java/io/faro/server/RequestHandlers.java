@@ -65,10 +65,14 @@ final class RequestHandlers {
             .handle(Methods.REPORT_WAITS, this::recordWaits)
             .handle(Methods.GET_PHASE, call -> call.respond(phase.toNotice()))
             .handle(Methods.GET_CLUSTER_MAP, this::getClusterMap)
-            .handle(Methods.VERIFY, this::verify)
-            .handle(Methods.FLUSH, call -> answer(call, store.flushAll()))
-            .handle(Methods.DRAIN_DISK, call -> answer(call, store.drainDisk(getDirectory(call))))
-            .handle(Methods.ADD_DISK, call -> answer(call, store.addDisk(getDirectory(call))));
+            .handle(Methods.VERIFY, this::verifyDisks)
+            .handle(Methods.FLUSH, call -> respondOnCompletion(call, store.flushAll()))
+            .handle(
+                Methods.DRAIN_DISK,
+                call -> respondOnCompletion(call, store.drainDisk(getDirectory(call))))
+            .handle(
+                Methods.ADD_DISK,
+                call -> respondOnCompletion(call, store.addDisk(getDirectory(call))));
   }
 
   /** Sets the map that clients get when they refresh addresses without a coordinator. */
@@ -91,14 +95,14 @@ final class RequestHandlers {
     call.respond(Empty.getDefaultInstance());
   }
 
-  private void verify(Call<VerifyRequest, Empty> call) {
+  private void verifyDisks(Call<VerifyRequest, Empty> call) {
     if (call.getRequest().getIncarnation() != incarnation) {
       throw new RpcException(
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "expected incarnation %x, but this is %x"
               .formatted(call.getRequest().getIncarnation(), incarnation));
     }
-    answer(call, store.verifyDisks());
+    respondOnCompletion(call, store.verifyDisks());
   }
 
   private static Path getDirectory(Call<DiskRequest, Empty> call) {
@@ -110,7 +114,7 @@ final class RequestHandlers {
   }
 
   /** Answers an operator's or coordinator's request, which is not retried after a failure. */
-  private static void answer(Call<?, Empty> call, CompletableFuture<Void> operation) {
+  private static void respondOnCompletion(Call<?, Empty> call, CompletableFuture<Void> operation) {
     operation.whenComplete(
         (ignored, failure) -> {
           if (failure == null) {

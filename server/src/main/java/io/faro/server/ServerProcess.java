@@ -59,7 +59,7 @@ public final class ServerProcess {
     ServerProcess process = new ServerProcess(configuration, lifecycle);
     Runtime.getRuntime().addShutdownHook(new Thread(process::stopAndHalt, "faro-stop"));
     try {
-      process.exitCode.complete(process.serve(fileDecorator, networkDecorator));
+      process.exitCode.complete(process.serveRequests(fileDecorator, networkDecorator));
     } catch (ConfigurationException e) {
       LOG.error("Invalid configuration: {}", e.getMessage());
       process.exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
@@ -72,7 +72,7 @@ public final class ServerProcess {
     return process.exitCode.join();
   }
 
-  private int serve(
+  private int serveRequests(
       UnaryOperator<FileAccess> fileDecorator, UnaryOperator<Network> networkDecorator)
       throws IOException {
     ServerSettings settings = ServerOptions.toSettings(configuration);

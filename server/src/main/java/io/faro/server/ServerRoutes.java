@@ -38,7 +38,7 @@ final class ServerRoutes {
                     phase ->
                         phase == ServerPhase.SERVER_PHASE_SERVING
                             || phase == ServerPhase.SERVER_PHASE_DRAINING)),
-        new HttpRoute("/metrics", true, routes::scrape));
+        new HttpRoute("/metrics", true, routes::scrapeMetrics));
   }
 
   private CompletableFuture<Response> reportPhase(Predicate<ServerPhase> isSuccess) {
@@ -51,7 +51,7 @@ final class ServerRoutes {
                     Display.formatEnum(status.phase()) + "\n"));
   }
 
-  private CompletableFuture<Response> scrape() {
+  private CompletableFuture<Response> scrapeMetrics() {
     return server
         .getStatus()
         .thenApplyAsync(

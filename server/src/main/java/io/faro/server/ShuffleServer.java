@@ -84,7 +84,8 @@ public final class ShuffleServer implements AutoCloseable {
               return warmUp
                   .apply(state.handlers.service, state.store)
                   .thenApplyAsync(
-                      ignored -> new ShuffleServer(state, client, recovered.mapFile()).begin(),
+                      ignored ->
+                          new ShuffleServer(state, client, recovered.mapFile()).startServing(),
                       loop);
             },
             loop);
@@ -150,7 +151,7 @@ public final class ShuffleServer implements AutoCloseable {
     state.loop.execute(link::close);
   }
 
-  private ShuffleServer begin() {
+  private ShuffleServer startServing() {
     RecoveryResult recovery = state.store.getRecoveryResult();
     LOG.info(
         "Server {} {} listens on {}; recovered {} blocks of {} bytes in {} ms",

@@ -87,13 +87,15 @@ final class WarmUp {
           new RpcClient(platform, network, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
       WarmUp warmUp = new WarmUp(client.connect(address, Notification.Listener.NONE).join());
       for (int attemptId = 0; attemptId < ROUND_COUNT; attemptId++) {
-        warmUp.push(attemptId);
-        warmUp.read(SHUFFLE, attemptId);
+        warmUp.pushBlocks(attemptId);
+        warmUp.readPartition(SHUFFLE, attemptId);
       }
       // Only recovered blocks take the path that reads a disk.
       recoveredGroups.stream()
           .min(Comparator.comparingLong(StoredGroup::storedBytes))
-          .ifPresent(group -> warmUp.read(group.getShuffle(), group.placement().startPartition()));
+          .ifPresent(
+              group ->
+                  warmUp.readPartition(group.getShuffle(), group.placement().startPartition()));
     } catch (IOException | CompletionException e) {
       LOG.debug("The warm-up ended early", e);
     } finally {
@@ -101,7 +103,7 @@ final class WarmUp {
     }
   }
 
-  private void push(long attemptId) {
+  private void pushBlocks(long attemptId) {
     int blockBytes = BlockFormat.HEADER_BYTES + PAYLOAD_BYTES;
     ByteBuffer blocks = ByteBuffer.allocate(PARTITION_COUNT * blockBytes);
     BlockFormat.Checksummer checksummer = new BlockFormat.Checksummer(SHUFFLE, blocks);
@@ -120,7 +122,7 @@ final class WarmUp {
   }
 
   /** Locates one partition, and fetches the first block that was not returned inline. */
-  private void read(ShuffleKey shuffle, int partition) {
+  private void readPartition(ShuffleKey shuffle, int partition) {
     LocateRequest locateRequest =
         LocateRequest.newBuilder()
             .setApplicationId(shuffle.applicationId())

@@ -68,7 +68,8 @@ final class BenchmarkJob implements DriverJob {
       }
       List<Long> results =
           shuffled
-              .mapPartitions(records -> Collections.singleton(reduce(job, records)).iterator())
+              .mapPartitions(
+                  records -> Collections.singleton(reducePartition(job, records)).iterator())
               .collect();
       return new JobOutcome(
           Collections.frequency(results, WRONG_ANSWER),
@@ -84,7 +85,7 @@ final class BenchmarkJob implements DriverJob {
     }
   }
 
-  private static long reduce(JobSpec job, Iterator<Tuple2<Long, byte[]>> records)
+  private static long reducePartition(JobSpec job, Iterator<Tuple2<Long, byte[]>> records)
       throws InterruptedException {
     long byteCount =
         BenchmarkRecords.verify(job, TaskContext.getPartitionId(), records).orElse(WRONG_ANSWER);

@@ -46,10 +46,10 @@ final class Appender {
 
   AppendResult append(long applicationId, List<Slice> slices, ByteBuffer payload, boolean sync) {
     ByteBuffer blocks = payload.slice();
-    List<Source> sources = verify(applicationId, slices, blocks);
+    List<Source> sources = verifySlices(applicationId, slices, blocks);
     buffer.getPool().preallocate(blocks.limit());
     List<Copy> copies = new ArrayList<>(sources.size());
-    AppendResult result = context.lock.call(() -> allocate(sources, sync, copies));
+    AppendResult result = context.lock.call(() -> allocateCopies(sources, sync, copies));
     for (Copy copy : copies) {
       Source source = copy.source;
       copy.memory.bytes.write(copy.memoryOffset, blocks, source.offset, source.summary.dataBytes());
@@ -63,7 +63,7 @@ final class Appender {
     return result;
   }
 
-  private AppendResult allocate(List<Source> sources, boolean sync, List<Copy> copies) {
+  private AppendResult allocateCopies(List<Source> sources, boolean sync, List<Copy> copies) {
     if (!checkpointer.allowsAppends()) {
       throw new StorageException("the store is stopped");
     }
@@ -123,7 +123,8 @@ final class Appender {
     flusher.markDue(run);
   }
 
-  private static List<Source> verify(long applicationId, List<Slice> slices, ByteBuffer blocks) {
+  private static List<Source> verifySlices(
+      long applicationId, List<Slice> slices, ByteBuffer blocks) {
     if (blocks.limit() > Limits.MAX_PUSH_BYTES) {
       throw new IllegalArgumentException(
           "the payload has " + blocks.limit() + " bytes; the limit is " + Limits.MAX_PUSH_BYTES);

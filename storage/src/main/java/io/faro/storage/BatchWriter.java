@@ -125,17 +125,17 @@ final class BatchWriter {
                         }
                         context.lock.run(
                             () -> {
-                              finish(batch, byteCount, written);
+                              finishBatch(batch, byteCount, written);
                               callback.accept(written != null);
                             });
                         return null;
                       });
           CompletableFuture.allOf(committed, task.thenCompose(DiskIo.Task::finished))
-              .whenComplete((ignored, failure) -> context.lock.run(() -> unpin(batch)));
+              .whenComplete((ignored, failure) -> context.lock.run(() -> unpinBatch(batch)));
         });
   }
 
-  private void finish(Batch batch, long byteCount, @Nullable Written written) {
+  private void finishBatch(Batch batch, long byteCount, @Nullable Written written) {
     Segment segment = batch.segment;
     Disk disk = segment.disk;
     long writtenBytes = written == null ? 0 : written.endOffset - batch.startOffset;
@@ -164,7 +164,7 @@ final class BatchWriter {
         .add(writtenBytes);
   }
 
-  private void unpin(Batch batch) {
+  private void unpinBatch(Batch batch) {
     batch.segment.referenceCount--;
     batch.runs.forEach(pin -> pin.unpin(buffer));
   }

@@ -34,14 +34,14 @@ final class Compactor {
             && segment.referenceCount == 0
             && !disk.isFailed()
             && !disk.isHung()) {
-          delete(segment);
+          deleteSegment(segment);
         }
       }
     }
     relocateNext();
   }
 
-  private void delete(Segment segment) {
+  private void deleteSegment(Segment segment) {
     Disk disk = segment.disk;
     disk.idleSegments.remove(segment);
     segment.referenceCount++;
@@ -64,7 +64,7 @@ final class Compactor {
     }
     for (Disk disk : disks.getDisks()) {
       for (Segment segment : disk.segments) {
-        if (needsRelocation(segment) && relocate(segment)) {
+        if (needsRelocation(segment) && relocateRuns(segment)) {
           return;
         }
       }
@@ -80,7 +80,7 @@ final class Compactor {
             && segment.deadBytes >= context.settings.runBytes());
   }
 
-  private boolean relocate(Segment segment) {
+  private boolean relocateRuns(Segment segment) {
     List<Run> runs = new ArrayList<>();
     Disk target = null;
     long byteCount = 0;

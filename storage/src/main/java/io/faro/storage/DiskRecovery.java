@@ -95,7 +95,7 @@ final class DiskRecovery {
     try (OpenFile file = disk.io.open(segment.file, Mode.BULK_READ)) {
       size = file.getSize();
       if (size > entry.length()) {
-        scan(segment, file, size);
+        scanSegment(segment, file, size);
       }
       segment.length = size - size % Long.BYTES;
     } catch (IOException e) {
@@ -118,7 +118,7 @@ final class DiskRecovery {
     }
   }
 
-  private void scan(Segment segment, OpenFile file, long size) throws IOException {
+  private void scanSegment(Segment segment, OpenFile file, long size) throws IOException {
     SegmentScanner.Result result = SegmentScanner.scan(file, segment.id, segment.length, size);
     scanned = true;
     if (result.corrupt()) {

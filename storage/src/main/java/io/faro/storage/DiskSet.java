@@ -106,7 +106,7 @@ final class DiskSet {
   CompletableFuture<List<Disk>> open(List<String> problems) {
     return inspectAll(context.settings.directories(), problems)
         .thenCompose(configured -> context.lock.call(() -> inspectAdded(configured, problems)))
-        .thenApply(inspections -> context.lock.call(() -> identify(inspections, problems)));
+        .thenApply(inspections -> context.lock.call(() -> identifyDisks(inspections, problems)));
   }
 
   CompletableFuture<Inspection> inspect(Disk disk) {
@@ -227,7 +227,7 @@ final class DiskSet {
             });
   }
 
-  private List<Disk> identify(List<Inspection> inspections, List<String> problems) {
+  private List<Disk> identifyDisks(List<Inspection> inspections, List<String> problems) {
     List<DiskEntry> entries = getLatestEntries(inspections);
     Set<Long> foundIds = new HashSet<>();
     for (Inspection inspection : inspections) {

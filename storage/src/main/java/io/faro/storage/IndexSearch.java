@@ -49,7 +49,7 @@ final class IndexSearch {
             ? run.indexBytes
             : IndexDirectory.getByteCount(blockCount);
     byte[] cached = usesCache() ? cache.get(run, DIRECTORY_PART) : null;
-    head = cached != null ? cached : read(0, new byte[headBytes], headBytes);
+    head = cached != null ? cached : readIndexBytes(0, new byte[headBytes], headBytes);
     directory = new IndexDirectory(head, blockCount);
     if (cached == null) {
       directory.verify(run.directoryChecksum, run.indexBytes);
@@ -93,9 +93,9 @@ final class IndexSearch {
                 || !directory.startsBefore(chunk + 1, partition, attemptId, sequence));
     if (!laterInChunk) {
       openChunk(directory.findChunk(partition, attemptId, sequence));
-      advance();
+      advanceEntry();
     }
-    for (; positioned; advance()) {
+    for (; positioned; advanceEntry()) {
       int order = decoder.compareKey(partition, attemptId, sequence);
       if (order > 0) {
         return;
@@ -137,7 +137,7 @@ final class IndexSearch {
         || filter.getAttempts().intersects(directory.getFirstAttemptId(index), endAttemptId);
   }
 
-  private void advance() throws IOException {
+  private void advanceEntry() throws IOException {
     positioned = decoder.next();
     while (!positioned && chunk + 1 < directory.getChunkCount()) {
       openChunk(chunk + 1);
@@ -155,7 +155,7 @@ final class IndexSearch {
         decoder.open(index, head, start);
       } else if (pin.memory() != null) {
         section = section.length >= end - start ? section : new byte[2 * (end - start)];
-        decoder.open(index, read(start, section, end - start), 0);
+        decoder.open(index, readIndexBytes(start, section, end - start), 0);
       } else {
         int sectionStart = loadSection(index / SECTION_CHUNKS);
         decoder.open(index, section, start - sectionStart);
@@ -176,7 +176,7 @@ final class IndexSearch {
       if (cached == null) {
         int lastChunk = Math.min(directory.getChunkCount(), (index + 1) * SECTION_CHUNKS) - 1;
         int length = directory.getEnd(lastChunk) - start;
-        cached = read(start, new byte[length], length);
+        cached = readIndexBytes(start, new byte[length], length);
         cache.put(run, index, cached);
       }
       section = cached;
@@ -191,7 +191,8 @@ final class IndexSearch {
     return disk == null || !disk.isFailed();
   }
 
-  private byte[] read(int indexOffset, byte[] destination, int length) throws IOException {
+  private byte[] readIndexBytes(int indexOffset, byte[] destination, int length)
+      throws IOException {
     RunMemory memory = pin.memory();
     ByteBuffer buffer = ByteBuffer.wrap(destination, 0, length);
     if (memory != null) {

@@ -40,7 +40,7 @@ final class Recovery {
         .thenCompose(
             identified ->
                 StorageFutures.collectSuccesses(
-                    identified.stream().map(this::read).toList(),
+                    identified.stream().map(this::readDisk).toList(),
                     failure -> DiskSet.recordProblem(failure, problems)))
         .thenCompose(found -> context.lock.call(() -> finishStartup(found, problems, startNanos)));
   }
@@ -62,7 +62,7 @@ final class Recovery {
         .inspect(disk)
         .thenAccept(inspection -> context.lock.run(() -> disks.adopt(inspection)))
         .thenCompose(ignored -> disk.probeWrites())
-        .thenCompose(ignored -> read(disk))
+        .thenCompose(ignored -> readDisk(disk))
         .thenCompose(
             found ->
                 context.lock.call(
@@ -70,7 +70,7 @@ final class Recovery {
                       disk.added = !context.settings.directories().contains(directory);
                       disk.draining = false;
                       checkpointer.skipSequence(found.checkpoint.sequence());
-                      install(List.of(found));
+                      installRuns(List.of(found));
                       context.reportSpaceFreed();
                       return disks.writeIdentities();
                     }))
@@ -85,7 +85,7 @@ final class Recovery {
                     }));
   }
 
-  private CompletableFuture<DiskRecovery> read(Disk disk) {
+  private CompletableFuture<DiskRecovery> readDisk(Disk disk) {
     return disk.io.submit(disk.io.maintenance, () -> DiskRecovery.read(context, disk)).result();
   }
 
@@ -98,7 +98,7 @@ final class Recovery {
       problems.addAll(recovery.problems);
       checkpointer.restore(recovery.checkpoint);
     }
-    long blockCount = install(found);
+    long blockCount = installRuns(found);
     long storedBytes = catalog.getStoredBytes();
     ServerIdentity identity = disks.getIdentity();
     // A store whose disks are all full or read-only still starts, and serves reads.
@@ -134,7 +134,7 @@ final class Recovery {
   }
 
   /** Adds the found runs to the catalog, and returns their block count. */
-  private long install(List<DiskRecovery> found) {
+  private long installRuns(List<DiskRecovery> found) {
     List<FoundRun> runs = new ArrayList<>();
     for (DiskRecovery recovery : found) {
       recovery.disk.attached = true;
@@ -151,7 +151,7 @@ final class Recovery {
             .thenComparing(run -> !run.checkpointed()));
     long blockCount = 0;
     for (FoundRun run : runs) {
-      blockCount += install(run) ? run.stored().descriptor().summary().blockCount() : 0;
+      blockCount += installRun(run) ? run.stored().descriptor().summary().blockCount() : 0;
     }
     for (DiskRecovery recovery : found) {
       recovery.segments.forEach(segment -> segment.deadBytes = segment.length - segment.liveBytes);
@@ -159,7 +159,7 @@ final class Recovery {
     return blockCount;
   }
 
-  private boolean install(FoundRun found) {
+  private boolean installRun(FoundRun found) {
     RunDescriptor descriptor = found.stored().descriptor();
     Shuffle shuffle =
         catalog.getOrCreateShuffle(

@@ -46,15 +46,16 @@ public final class AdminClient implements AutoCloseable {
 
   /** Calls the leading coordinator. */
   public <Q extends MessageLite, R extends MessageLite> R call(Method<Q, R> method, Q request) {
-    return await(coordinatorClient.call(method, request, timeout));
+    return awaitResponse(coordinatorClient.call(method, request, timeout));
   }
 
   /** Calls the server or coordinator at {@code address} once. */
   public <Q extends MessageLite, R extends MessageLite> R callNode(
       Address address, Method<Q, R> method, Q request) {
-    RpcConnection connection = await(rpcClient.connect(address, Notification.Listener.NONE));
+    RpcConnection connection =
+        awaitResponse(rpcClient.connect(address, Notification.Listener.NONE));
     try {
-      return await(connection.call(method, request, timeout));
+      return awaitResponse(connection.call(method, request, timeout));
     } finally {
       connection.close();
     }
@@ -75,7 +76,7 @@ public final class AdminClient implements AutoCloseable {
     platform.close();
   }
 
-  private static <T> T await(CompletableFuture<T> future) {
+  private static <T> T awaitResponse(CompletableFuture<T> future) {
     try {
       return future.join();
     } catch (CompletionException e) {

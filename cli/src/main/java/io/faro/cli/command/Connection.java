@@ -110,13 +110,13 @@ final class Connection implements AutoCloseable {
               + " --credential-file");
     }
     Map<String, String> options = file == null ? new LinkedHashMap<>() : PropertiesFiles.read(file);
-    override(options, AdminOptions.COORDINATORS, coordinators);
-    override(options, AdminOptions.CREDENTIAL_FILE, credentialFile);
-    override(options, TlsOptions.TRUST_FILE, trustFile);
+    overrideOption(options, AdminOptions.COORDINATORS, coordinators);
+    overrideOption(options, AdminOptions.CREDENTIAL_FILE, credentialFile);
+    overrideOption(options, TlsOptions.TRUST_FILE, trustFile);
     return options;
   }
 
-  private static void override(
+  private static void overrideOption(
       Map<String, String> options, Option<?> option, @Nullable Object value) {
     if (value != null) {
       PropertiesFiles.override(options, option.key(), value.toString());

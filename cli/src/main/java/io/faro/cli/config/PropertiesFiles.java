@@ -29,7 +29,7 @@ public final class PropertiesFiles {
   public static Map<String, String> read(Path file) {
     try {
       String text = Files.readString(file, UTF_8);
-      return parse(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+      return parseEntries(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
     } catch (NoSuchFileException e) {
       throw new ConfigurationException("configuration file " + file + " does not exist", e);
     } catch (CharacterCodingException e) {
@@ -60,7 +60,7 @@ public final class PropertiesFiles {
     entries.put(key, value);
   }
 
-  private static Map<String, String> parse(String text) throws IOException {
+  private static Map<String, String> parseEntries(String text) throws IOException {
     Map<String, String> entries = new LinkedHashMap<>();
     new Properties() {
       @Override

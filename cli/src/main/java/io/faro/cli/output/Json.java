@@ -25,27 +25,28 @@ public final class Json {
   public static String encode(Object value) {
     StringWriter text = new StringWriter();
     try (JsonGenerator generator = new JsonFactory().createGenerator(text)) {
-      write(generator.useDefaultPrettyPrinter(), value);
+      writeValue(generator.useDefaultPrettyPrinter(), value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return text.toString();
   }
 
-  private static void write(JsonGenerator generator, @Nullable Object value) throws IOException {
+  private static void writeValue(JsonGenerator generator, @Nullable Object value)
+      throws IOException {
     if (value instanceof Message message) {
-      write(generator, getFields(message));
+      writeValue(generator, getFields(message));
     } else if (value instanceof Map<?, ?> map) {
       generator.writeStartObject();
       for (Map.Entry<?, ?> entry : map.entrySet()) {
         generator.writeFieldName(entry.getKey().toString());
-        write(generator, entry.getValue());
+        writeValue(generator, entry.getValue());
       }
       generator.writeEndObject();
     } else if (value instanceof Iterable<?> elements) {
       generator.writeStartArray();
       for (Object element : elements) {
-        write(generator, element);
+        writeValue(generator, element);
       }
       generator.writeEndArray();
     } else if (value instanceof EnumValueDescriptor constant) {

@@ -21,7 +21,7 @@ public final class ClassDataArchive {
 
   /** Returns the JVM options that use the archive of {@code classPath}, if it has one. */
   public static List<String> getJvmOptions(String classPath) {
-    Path file = locate(classPath);
+    Path file = getArchivePath(classPath);
     return Files.exists(file) ? List.of("-XX:SharedArchiveFile=" + file) : List.of();
   }
 
@@ -31,7 +31,7 @@ public final class ClassDataArchive {
    */
   public static Path create(Class<?> trainingMainClass, Path workDirectory)
       throws IOException, InterruptedException {
-    Path file = locate(JavaCommand.getClassPath());
+    Path file = getArchivePath(JavaCommand.getClassPath());
     if (!Files.isWritable(file.resolveSibling("."))) {
       throw new IOException("cannot write " + file + "; run this as the owner of its directory");
     }
@@ -77,7 +77,7 @@ public final class ClassDataArchive {
     }
   }
 
-  private static Path locate(String classPath) {
+  private static Path getArchivePath(String classPath) {
     return Path.of(classPath.split(File.pathSeparator, 2)[0])
         .toAbsolutePath()
         .resolveSibling(FILE_NAME);

@@ -37,25 +37,26 @@ public record StateDirectory(Path path) {
 
   public Optional<String> read(VersionFile file) throws IOException {
     try {
-      return Optional.of(Files.readString(resolve(file)).strip()).filter(text -> !text.isEmpty());
+      return Optional.of(Files.readString(resolveFile(file)).strip())
+          .filter(text -> !text.isEmpty());
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }
   }
 
   public void write(VersionFile file, String version) throws IOException {
-    LocalFiles.writeAtomically(resolve(file), (version + "\n").getBytes(UTF_8));
+    LocalFiles.writeAtomically(resolveFile(file), (version + "\n").getBytes(UTF_8));
   }
 
   public void delete(VersionFile file) throws IOException {
-    Files.deleteIfExists(resolve(file));
+    Files.deleteIfExists(resolveFile(file));
   }
 
   public boolean exists(VersionFile file) {
-    return Files.exists(resolve(file));
+    return Files.exists(resolveFile(file));
   }
 
-  private Path resolve(VersionFile file) {
+  private Path resolveFile(VersionFile file) {
     return path.resolve(file.name().toLowerCase(Locale.ROOT).replace('_', '-'));
   }
 }

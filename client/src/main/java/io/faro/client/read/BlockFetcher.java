@@ -133,10 +133,10 @@ final class BlockFetcher {
       }
     }
     blocksByServerId.forEach(
-        (serverId, serverBlocks) -> fetch(serverId, serverBlocks.toIntArray()));
+        (serverId, serverBlocks) -> fetchBlocks(serverId, serverBlocks.toIntArray()));
   }
 
-  private void fetch(int serverId, int[] requestedBlocks) {
+  private void fetchBlocks(int serverId, int[] requestedBlocks) {
     ServerLink link = servers.findLink(serverId);
     if (link == null) {
       RpcException failure =
@@ -173,8 +173,9 @@ final class BlockFetcher {
     if (payload.corrupt && absentBlocks.length > 1) {
       // A corrupt length hides the valid blocks after it. Bisection isolates the corrupt ones.
       int middle = absentBlocks.length / 2;
-      fetch(link.getServerId(), Arrays.copyOfRange(absentBlocks, 0, middle));
-      fetch(link.getServerId(), Arrays.copyOfRange(absentBlocks, middle, absentBlocks.length));
+      fetchBlocks(link.getServerId(), Arrays.copyOfRange(absentBlocks, 0, middle));
+      fetchBlocks(
+          link.getServerId(), Arrays.copyOfRange(absentBlocks, middle, absentBlocks.length));
     } else if (absentBlocks.length > 0) {
       if (payload.corrupt) {
         reportCorruption(link, absentBlocks);

@@ -62,18 +62,18 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
 
   @Override
   public void onLost() {
-    stop();
+    stopSearch();
     result.complete(
         PrefetchingReader.listAttemptIds(table.getRequest(), table.listIncompleteStreams()));
   }
 
   @Override
   public void onFailed(FaroException failure) {
-    stop();
+    stopSearch();
     result.completeExceptionally(failure);
   }
 
-  private void stop() {
+  private void stopSearch() {
     locator.close();
     if (timer != null) {
       timer.cancel();

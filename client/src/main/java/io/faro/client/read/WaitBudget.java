@@ -53,9 +53,9 @@ final class WaitBudget {
       long timeoutNanos = context.settings().readTimeout().toNanos();
       long remainingNanos =
           timeoutNanos - usedNanos - (context.getNanos() - waitStartNanos) - TIMER_MARGIN_NANOS;
-      schedule(remainingNanos - timeoutNanos / FINAL_SEARCH_DIVISOR, onAlmostExpired);
+      scheduleTimer(remainingNanos - timeoutNanos / FINAL_SEARCH_DIVISOR, onAlmostExpired);
       // Even with no time left, a failover to an available replica gets its chance.
-      schedule(Math.max(remainingNanos, TIMER_MARGIN_NANOS), onExpired);
+      scheduleTimer(Math.max(remainingNanos, TIMER_MARGIN_NANOS), onExpired);
     }
   }
 
@@ -74,7 +74,7 @@ final class WaitBudget {
     }
   }
 
-  private void schedule(long delayNanos, Runnable task) {
+  private void scheduleTimer(long delayNanos, Runnable task) {
     timers.add(context.loop().schedule(Duration.ofNanos(Math.max(0, delayNanos)), task));
   }
 }

@@ -76,7 +76,7 @@ public final class AttemptWriter implements MapWriter {
       return;
     }
     while (data.hasRemaining()) {
-      append(groupIndex, partition, data);
+      appendData(groupIndex, partition, data);
     }
     submitSealedSlices();
   }
@@ -166,14 +166,14 @@ public final class AttemptWriter implements MapWriter {
         partition < handle.getPartitionCount() && !progress.hasFailed();
         partition++) {
       if (sealer.needsTerminator(partition)) {
-        append(handle.getGroupIndex(partition), partition, noBytes);
+        appendData(handle.getGroupIndex(partition), partition, noBytes);
       }
     }
     return flush();
   }
 
   /** Appends as much of {@code data} as fits in one buffer, and at least one byte if it has any. */
-  private void append(int groupIndex, int partition, ByteBuffer data) {
+  private void appendData(int groupIndex, int partition, ByteBuffer data) {
     GroupBuffer buffer = buffersByGroup[groupIndex];
     long blockBytes = (long) BlockFormat.HEADER_BYTES + data.remaining();
     if (buffer != null && buffer.getFreeBytes(partition) < data.remaining()) {

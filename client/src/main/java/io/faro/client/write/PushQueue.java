@@ -111,11 +111,11 @@ final class PushQueue {
   void scheduleDrain() {
     if (!drainScheduled && !queuedCopies.isEmpty()) {
       drainScheduled = true;
-      context.loop().execute(this::drain);
+      context.loop().execute(this::drainQueue);
     }
   }
 
-  private void drain() {
+  private void drainQueue() {
     drainScheduled = false;
     RpcConnection connection = link.getConnection();
     if (connection == null || !link.isWritable()) {
@@ -208,7 +208,7 @@ final class PushQueue {
           finishRequest(stallDeadline);
           if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
             setCongested(true);
-            batch.forEach(this::requeue);
+            batch.forEach(this::requeueCopy);
           } else {
             onRequestFailed(connection, batch, failure);
           }
@@ -240,7 +240,7 @@ final class PushQueue {
     return copies;
   }
 
-  private void requeue(Slice.Copy copy) {
+  private void requeueCopy(Slice.Copy copy) {
     if (!copy.slice.done) {
       copy.connection = null;
       add(copy);

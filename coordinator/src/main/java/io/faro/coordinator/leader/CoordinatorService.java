@@ -89,7 +89,7 @@ public final class CoordinatorService {
 
   /** Returns the status, or fails with {@code NOT_LEADER}. */
   public CompletableFuture<ClusterStatus> getStatus() {
-    return submit(Leader::describeCluster);
+    return submitOperation(Leader::describeCluster);
   }
 
   /** Returns the status, which a follower requests from the leader. */
@@ -105,7 +105,7 @@ public final class CoordinatorService {
   }
 
   private void serveCluster(RpcService service) {
-    serve(
+    addHandler(
         service,
         Methods.REGISTER_SERVER,
         (current, request) -> current.membership.registerServer(request));
@@ -113,18 +113,18 @@ public final class CoordinatorService {
         Methods.HEARTBEAT,
         call ->
             call.completeWith(
-                submit(
+                submitOperation(
                     current ->
                         current.handleHeartbeat(
                             call.getRequest(), new SessionChannel(call.getSession())))));
-    serve(
+    addHandler(
         service,
         Methods.GET_CLUSTER_MAP,
         (current, request) ->
             ClusterMapResponse.newBuilder()
                 .setMemberList(current.membership.getMapUpdate(request.getKnownVersion()))
                 .build());
-    serve(
+    addHandler(
         service,
         Methods.REGISTER_APPLICATION,
         (current, request) -> current.registerApplication(request, keyRing.get()));
@@ -133,69 +133,70 @@ public final class CoordinatorService {
         call -> {
           call.checkAccess(call.getRequest().getApplicationId());
           Executor executor = call.getRequest().getDeletionsCount() > 0 ? batchingExecutor : loop;
-          call.completeWith(submit(executor, current -> current.renewLease(call.getRequest())));
+          call.completeWith(
+              submitOperation(executor, current -> current.renewLease(call.getRequest())));
         });
     service.handle(
         Methods.END_APPLICATION,
         call -> {
           call.checkAccess(call.getRequest().getApplicationId());
           call.completeWith(
-              submit(
+              submitOperation(
                   batchingExecutor,
                   current -> current.applications.endApplication(call.getRequest())));
         });
   }
 
   private void serveAdministration(RpcService service) {
-    serve(service, AdminMethods.GET_STATUS, (current, request) -> current.describeCluster());
-    serve(
+    addHandler(service, AdminMethods.GET_STATUS, (current, request) -> current.describeCluster());
+    addHandler(
         service,
         AdminMethods.DECOMMISSION_SERVER,
         (current, request) -> current.serverAdministration.decommissionServer(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.REMOVE_SERVER,
         (current, request) -> current.serverAdministration.removeServer(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.ACQUIRE_LOCK,
         (current, request) -> current.locks.acquireLock(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.RELEASE_LOCK,
         (current, request) -> current.locks.releaseLock(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.LIST_APPLICATIONS,
         (current, request) -> current.applications.listApplications(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.GET_APPLICATION,
         (current, request) -> current.applications.getApplication(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.EVICT_APPLICATION,
         (current, request) -> current.applications.evictApplication(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.ADD_COORDINATOR,
         (current, request) -> current.groupAdministration.addCoordinator(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.REMOVE_COORDINATOR,
         (current, request) -> current.groupAdministration.removeCoordinator(request));
-    serve(
+    addHandler(
         service,
         AdminMethods.TRANSFER_LEADER,
         (current, request) -> current.groupAdministration.transferLeader(request));
   }
 
   private void serveUpgrades(RpcService service) {
-    serve(
+    addHandler(
         service,
         AdminMethods.GET_UPGRADE,
         (current, request) -> current.upgradeController.describeUpgrade());
-    serve(
+    addHandler(
         service,
         AdminMethods.GET_TARGET_VERSION,
         (current, request) -> current.upgradeCommands.getTargetVersion(request));
@@ -211,25 +212,28 @@ public final class CoordinatorService {
 
   private <Q extends MessageLite> void serveUpgradeCommand(
       RpcService service, Method<Q, UpgradeStatus> method, BiConsumer<UpgradeCommands, Q> command) {
-    serve(
+    addHandler(
         service,
         method,
         (current, request) ->
             current.runUpgradeCommand(commands -> command.accept(commands, request)));
   }
 
-  private <Q extends MessageLite, R extends MessageLite> void serve(
+  private <Q extends MessageLite, R extends MessageLite> void addHandler(
       RpcService service, Method<Q, R> method, BiFunction<Leader, Q, R> handler) {
     service.handle(
         method,
-        call -> call.completeWith(submit(current -> handler.apply(current, call.getRequest()))));
+        call ->
+            call.completeWith(
+                submitOperation(current -> handler.apply(current, call.getRequest()))));
   }
 
-  private <R> CompletableFuture<R> submit(Function<Leader, R> operation) {
-    return submit(loop, operation);
+  private <R> CompletableFuture<R> submitOperation(Function<Leader, R> operation) {
+    return submitOperation(loop, operation);
   }
 
-  private <R> CompletableFuture<R> submit(Executor executor, Function<Leader, R> operation) {
+  private <R> CompletableFuture<R> submitOperation(
+      Executor executor, Function<Leader, R> operation) {
     return CompletableFuture.supplyAsync(
             () -> findLeader().orElseThrow(this::newNotLeaderException).execute(operation),
             executor)

@@ -26,27 +26,27 @@ final class CoordinatorUpgrader {
   }
 
   /** Checks the restarting coordinator, and returns whether there still is one. */
-  boolean verifyRestart(UpgradeDraft draft) {
-    for (UpgradeStep.Builder step : draft.listCoordinatorSteps(StepState.STEP_STATE_RESTARTING)) {
+  boolean verifyRestart(UpgradeEditor editor) {
+    for (UpgradeStep.Builder step : editor.listCoordinatorSteps(StepState.STEP_STATE_RESTARTING)) {
       CoordinatorStatus member = findMember(group.listMembers(), step);
       if (member == null) {
         step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it was removed");
       } else {
-        draft.applyVerdict(
+        editor.applyVerificationResult(
             step,
             verifyMember(step, member),
-            clock.getMillis() - restartStartMillis > draft.getRestartTimeoutMillis());
+            clock.getMillis() - restartStartMillis > editor.getRestartTimeoutMillis());
       }
     }
-    return !draft.listCoordinatorSteps(StepState.STEP_STATE_RESTARTING).isEmpty();
+    return !editor.listCoordinatorSteps(StepState.STEP_STATE_RESTARTING).isEmpty();
   }
 
   /** Starts the next restart if it is safe. Returns false if no coordinator needs one. */
-  boolean startNextRestart(UpgradeDraft draft) {
+  boolean startNextRestart(UpgradeEditor editor) {
     List<CoordinatorStatus> members = group.listMembers();
     UpgradeStep.Builder nextStep = null;
     CoordinatorStatus nextMember = null;
-    for (UpgradeStep.Builder step : draft.listCoordinatorSteps(StepState.STEP_STATE_PENDING)) {
+    for (UpgradeStep.Builder step : editor.listCoordinatorSteps(StepState.STEP_STATE_PENDING)) {
       CoordinatorStatus member = findMember(members, step);
       if (member == null || step.getTargetVersion().isEmpty()) {
         step.setState(StepState.STEP_STATE_SKIPPED)
@@ -63,14 +63,14 @@ final class CoordinatorUpgrader {
     if (nextStep == null || nextMember == null) {
       return false;
     }
-    if (!draft.pauseAtWaveLimit()) {
-      startRestart(draft, nextStep, nextMember, members);
+    if (!editor.pauseAtWaveLimit()) {
+      startRestart(editor, nextStep, nextMember, members);
     }
     return true;
   }
 
   private void startRestart(
-      UpgradeDraft draft,
+      UpgradeEditor editor,
       UpgradeStep.Builder step,
       CoordinatorStatus member,
       List<CoordinatorStatus> members) {
@@ -78,14 +78,14 @@ final class CoordinatorUpgrader {
         members.stream().filter(other -> !GroupAdministration.isHealthy(other)).findFirst();
     Optional<CoordinatorStatus> follower = GroupAdministration.findFollower(members);
     if (unhealthy.isPresent()) {
-      draft.setWaitingReason(
+      editor.setWaitingReason(
           "coordinator '"
               + unhealthy.get().getAddress()
               + "' is not ready: "
               + unhealthy.get().getDetail());
     } else if (member.getState() == CoordinatorState.COORDINATOR_STATE_LEADER
         && follower.isPresent()) {
-      draft.setWaitingReason("the leadership moves to '" + follower.get().getAddress() + "'");
+      editor.setWaitingReason("the leadership moves to '" + follower.get().getAddress() + "'");
       writer.runAfterCommit(() -> group.requestLeadershipTransfer(follower.get().getAddress()));
     } else {
       step.setState(StepState.STEP_STATE_RESTARTING).setDrainedIncarnation(member.getIncarnation());
@@ -93,16 +93,16 @@ final class CoordinatorUpgrader {
     }
   }
 
-  private Verdict verifyMember(UpgradeStepOrBuilder step, CoordinatorStatus member) {
+  private VerificationResult verifyMember(UpgradeStepOrBuilder step, CoordinatorStatus member) {
     if (member.getIncarnation() == step.getDrainedIncarnation()) {
       String targetVersion = step.getTargetVersion();
       writer.runAfterCommit(
           () -> group.requestRestart(member.getAddress(), member.getIncarnation(), targetVersion));
-      return Verdict.ofPending("has not exited");
+      return VerificationResult.ofPending("has not exited");
     }
     return GroupAdministration.isHealthy(member)
-        ? Verdict.checkVersion(member.getVersion(), step.getTargetVersion())
-        : Verdict.ofPending("has not returned");
+        ? VerificationResult.checkVersion(member.getVersion(), step.getTargetVersion())
+        : VerificationResult.ofPending("has not returned");
   }
 
   private static @Nullable CoordinatorStatus findMember(

@@ -222,10 +222,10 @@ final class MaintenanceLocks {
   private Optional<String> advanceRelease(LockRecord lock) {
     List<String> obstacles = new ArrayList<>();
     for (int serverId : listServerIds(lock)) {
-      Verdict verdict = verifier.verify(getServer(serverId));
-      if (!verdict.equals(Verdict.PASSED)) {
+      VerificationResult result = verifier.verify(getServer(serverId));
+      if (!result.equals(VerificationResult.PASSED)) {
         obstacles.add(
-            "server '" + Membership.getName(getServer(serverId)) + "' " + verdict.reason());
+            "server '" + Membership.getName(getServer(serverId)) + "' " + result.reason());
       }
     }
     if (obstacles.isEmpty()) {

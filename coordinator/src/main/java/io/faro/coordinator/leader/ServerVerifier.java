@@ -44,13 +44,13 @@ final class ServerVerifier {
     this.resultListener = resultListener;
   }
 
-  /** Returns the verdict on the current incarnation, and starts its probe if needed. */
-  Verdict verify(ServerRecord server) {
+  /** Returns the result for the current incarnation, and starts its probe if needed. */
+  VerificationResult verify(ServerRecord server) {
     HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
     if (!membership.isLive(server)
         || server.getDrained()
         || heartbeat.getPhase() == ServerPhase.SERVER_PHASE_RECOVERING) {
-      return Verdict.ofPending("is not serving yet");
+      return VerificationResult.ofPending("is not serving yet");
     }
     Probe probe = probesByServerId.get(Membership.getId(server));
     if (probe == null
@@ -61,9 +61,9 @@ final class ServerVerifier {
     boolean writable =
         heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING
             || server.getDecommissionMapVersion() != 0;
-    return probe.verdict.equals(Verdict.PASSED) && !writable
-        ? Verdict.ofPending("takes no writes")
-        : probe.verdict;
+    return probe.result.equals(VerificationResult.PASSED) && !writable
+        ? VerificationResult.ofPending("takes no writes")
+        : probe.result;
   }
 
   /** Makes the next {@link #verify} probe the server again. */
@@ -74,7 +74,7 @@ final class ServerVerifier {
   private Probe startProbe(ServerRecord server, @Nullable Probe previous) {
     Probe probe = new Probe(server.getRegistration().getIncarnation());
     if (previous != null && previous.incarnation == probe.incarnation) {
-      probe.verdict = previous.verdict;
+      probe.result = previous.result;
     }
     probesByServerId.put(Membership.getId(server), probe);
     VerifyRequest request = VerifyRequest.newBuilder().setIncarnation(probe.incarnation).build();
@@ -82,8 +82,10 @@ final class ServerVerifier {
         .probe(Address.parse(server.getMember().getAddress()), request)
         .whenCompleteAsync(
             (response, failure) -> {
-              probe.verdict =
-                  failure == null ? Verdict.PASSED : toVerdict(RpcException.from(failure));
+              probe.result =
+                  failure == null
+                      ? VerificationResult.PASSED
+                      : toResult(RpcException.from(failure));
               probe.retryMillis =
                   failure == null ? Long.MAX_VALUE : clock.getMillis() + RETRY_MILLIS;
               resultListener.run();
@@ -92,16 +94,16 @@ final class ServerVerifier {
     return probe;
   }
 
-  private static Verdict toVerdict(RpcException failure) {
+  private static VerificationResult toResult(RpcException failure) {
     return failure.getCode() == ErrorCode.ERROR_CODE_CONNECTION_FAILED
             || failure.getCode() == ErrorCode.ERROR_CODE_RECOVERING
-        ? Verdict.ofPending("cannot be probed: " + failure.getMessage())
-        : Verdict.ofFailure("failed its probe: " + failure.getMessage());
+        ? VerificationResult.ofPending("cannot be probed: " + failure.getMessage())
+        : VerificationResult.ofFailure("failed its probe: " + failure.getMessage());
   }
 
   private static final class Probe {
     final long incarnation;
-    Verdict verdict = Verdict.ofPending("is being probed");
+    VerificationResult result = VerificationResult.ofPending("is being probed");
     long retryMillis = Long.MAX_VALUE;
 
     Probe(long incarnation) {

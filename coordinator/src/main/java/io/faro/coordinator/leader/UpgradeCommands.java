@@ -88,7 +88,7 @@ final class UpgradeCommands {
             .setWaveSize(request.getWaveSize() == 0 ? DEFAULT_WAVE_SIZE : request.getWaveSize())
             .addAllSteps(planSteps(targetVersion, previous));
     LOG.info("Upgrade {} to version '{}' starts", status.getUpgradeId(), targetVersion);
-    write(
+    writeUpgrade(
         UpgradeRecord.newBuilder()
             .setStatus(status)
             .setRequestId(request.getRequestId())
@@ -108,7 +108,7 @@ final class UpgradeCommands {
           .getStatusBuilder()
           .setState(UpgradeState.UPGRADE_STATE_PAUSED)
           .setPauseReason("paused by an operator");
-      write(upgrade);
+      writeUpgrade(upgrade);
     }
   }
 
@@ -128,7 +128,7 @@ final class UpgradeCommands {
       }
     }
     status.setState(UpgradeState.UPGRADE_STATE_RUNNING).clearPauseReason().clearFailed();
-    write(
+    writeUpgrade(
         upgrade.setWaveLimit(
             request.getMaxWaves() == 0 ? 0 : status.getWavesCount() + request.getMaxWaves()));
   }
@@ -169,7 +169,7 @@ final class UpgradeCommands {
       locks.removeLock(lock);
     }
     LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), versions);
-    write(upgrade.setStatus(status).clearWaveLimit());
+    writeUpgrade(upgrade.setStatus(status).clearWaveLimit());
   }
 
   /** Lets servers write the newest disk format that all of them support. */
@@ -196,7 +196,7 @@ final class UpgradeCommands {
       writer.writeCluster(state.getCluster().toBuilder().setDiskFormat(diskFormat));
     }
     upgrade.getStatusBuilder().setState(UpgradeState.UPGRADE_STATE_FINALIZED);
-    write(upgrade);
+    writeUpgrade(upgrade);
   }
 
   /**
@@ -274,7 +274,7 @@ final class UpgradeCommands {
     return state.getUpgrade().toBuilder();
   }
 
-  private void write(UpgradeRecord.Builder upgrade) {
+  private void writeUpgrade(UpgradeRecord.Builder upgrade) {
     writer.write(Change.newBuilder().setPutUpgrade(upgrade));
   }
 }

@@ -87,19 +87,19 @@ final class UpgradeController {
       lastProgressMillis = clock.getMillis();
       return;
     }
-    UpgradeDraft draft = new UpgradeDraft(state.getUpgrade());
-    boolean restarting = verifyWave(draft) || coordinatorUpgrader.verifyRestart(draft);
-    if (restarting || !draft.isRunning()) {
+    UpgradeEditor editor = new UpgradeEditor(state.getUpgrade());
+    boolean restarting = verifyWave(editor) || coordinatorUpgrader.verifyRestart(editor);
+    if (restarting || !editor.isRunning()) {
       lastProgressMillis = clock.getMillis();
     } else {
-      startNextRestart(draft);
+      startNextRestart(editor);
     }
     if (clock.getMillis() - lastProgressMillis > ADMISSION_TIMEOUT_MILLIS) {
-      draft.pauseForFailure("no restart was admitted for an hour: " + draft.getWaitingReason());
+      editor.pauseForFailure("no restart was admitted for an hour: " + editor.getWaitingReason());
     }
-    updateFlushAhead(draft);
-    waitingReason = draft.getWaitingReason();
-    draft.writeIfChanged(writer);
+    updateFlushAhead(editor);
+    waitingReason = editor.getWaitingReason();
+    editor.writeIfChanged(writer);
   }
 
   boolean shouldFlushAhead(int serverId) {
@@ -111,9 +111,9 @@ final class UpgradeController {
   }
 
   UpgradeStatus describeUpgrade() {
-    UpgradeDraft draft = new UpgradeDraft(state.getUpgrade());
-    int plannedWaveCount = draft.getStatus().getWavesCount() + planWaves(draft).size();
-    return draft
+    UpgradeEditor editor = new UpgradeEditor(state.getUpgrade());
+    int plannedWaveCount = editor.getStatus().getWavesCount() + planWaves(editor).size();
+    return editor
         .getStatus()
         .setWaitingReason(waitingReason)
         .setPlannedWaveCount(plannedWaveCount)
@@ -121,8 +121,8 @@ final class UpgradeController {
   }
 
   /** Checks the servers of the current wave, and returns whether any is still restarting. */
-  private boolean verifyWave(UpgradeDraft draft) {
-    List<UpgradeStep.Builder> steps = draft.listServerSteps(StepState.STEP_STATE_RESTARTING);
+  private boolean verifyWave(UpgradeEditor editor) {
+    List<UpgradeStep.Builder> steps = editor.listServerSteps(StepState.STEP_STATE_RESTARTING);
     if (steps.isEmpty()) {
       return false;
     }
@@ -134,68 +134,71 @@ final class UpgradeController {
         step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it was removed");
         continue;
       }
-      draft.applyVerdict(step, verifyServer(step, server), timedOut);
+      editor.applyVerificationResult(step, verifyServer(step, server), timedOut);
       if (lock != null && step.getState() != StepState.STEP_STATE_RESTARTING) {
         locks.unlockServer(step.getServerId());
       }
     }
-    if (!draft.listServerSteps(StepState.STEP_STATE_RESTARTING).isEmpty()) {
+    if (!editor.listServerSteps(StepState.STEP_STATE_RESTARTING).isEmpty()) {
       return true;
     }
-    draft
+    editor
         .getStatus()
-        .getWavesBuilder(draft.getStatus().getWavesCount() - 1)
+        .getWavesBuilder(editor.getStatus().getWavesCount() - 1)
         .setEndEpochMillis(clock.getEpochMillis());
     lastWaveEndMillis = clock.getMillis();
     lastProgressMillis = lastWaveEndMillis;
     return false;
   }
 
-  private Verdict verifyServer(UpgradeStepOrBuilder step, ServerRecord server) {
+  private VerificationResult verifyServer(UpgradeStepOrBuilder step, ServerRecord server) {
     if (server.getRegistration().getIncarnation() == step.getDrainedIncarnation()) {
       String failure = membership.getActivity(server).getHeartbeat().getFailure();
       if (!failure.isEmpty() && !server.getDrained() && membership.isLive(server)) {
-        return Verdict.ofFailure("cannot drain: " + failure);
+        return VerificationResult.ofFailure("cannot drain: " + failure);
       }
-      return Verdict.ofPending(membership.isLive(server) ? "is draining" : "has not returned");
+      return VerificationResult.ofPending(
+          membership.isLive(server) ? "is draining" : "has not returned");
     }
-    Verdict versionVerdict =
-        Verdict.checkVersion(server.getRegistration().getVersion(), step.getTargetVersion());
-    if (!versionVerdict.equals(Verdict.PASSED)) {
-      return versionVerdict;
+    VerificationResult versionResult =
+        VerificationResult.checkVersion(
+            server.getRegistration().getVersion(), step.getTargetVersion());
+    if (!versionResult.equals(VerificationResult.PASSED)) {
+      return versionResult;
     }
     // A retried step has already reported this, and repair has started.
     if (!server.getCleanStart() && !step.getRetry()) {
-      return Verdict.ofFailure("returned without the complete checkpoint of a planned stop");
+      return VerificationResult.ofFailure(
+          "returned without the complete checkpoint of a planned stop");
     }
     return verifier.verify(server);
   }
 
-  private void startNextRestart(UpgradeDraft draft) {
-    for (UpgradeStep.Builder step : draft.listServerSteps(StepState.STEP_STATE_PENDING)) {
+  private void startNextRestart(UpgradeEditor editor) {
+    for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
       ServerRecord server = state.findServer(step.getServerId());
       if (server != null && isAtTargetVersion(step, server)) {
         step.setState(StepState.STEP_STATE_DONE);
       }
     }
-    List<List<UpgradeStep.Builder>> waves = planWaves(draft);
+    List<List<UpgradeStep.Builder>> waves = planWaves(editor);
     if (!waves.isEmpty()) {
       List<UpgradeStep.Builder> wave = waves.get(0);
-      if (!draft.pauseAtWaveLimit()) {
-        findWaveObstacle(draft, wave)
-            .or(() -> tryStartWave(draft, wave))
-            .ifPresent(draft::setWaitingReason);
+      if (!editor.pauseAtWaveLimit()) {
+        findWaveObstacle(editor, wave)
+            .or(() -> tryStartWave(editor, wave))
+            .ifPresent(editor::setWaitingReason);
       }
-    } else if (!coordinatorUpgrader.startNextRestart(draft)) {
-      for (UpgradeStep.Builder step : draft.listServerSteps(StepState.STEP_STATE_PENDING)) {
+    } else if (!coordinatorUpgrader.startNextRestart(editor)) {
+      for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
         step.setState(StepState.STEP_STATE_SKIPPED)
             .setDetail("it is dead, decommissioning or removed");
       }
-      draft
+      editor
           .getStatus()
           .setState(UpgradeState.UPGRADE_STATE_COMPLETED)
           .setEndEpochMillis(clock.getEpochMillis());
-      LOG.info("Upgrade {} is complete", draft.getStatus().getUpgradeId());
+      LOG.info("Upgrade {} is complete", editor.getStatus().getUpgradeId());
     }
   }
 
@@ -210,16 +213,16 @@ final class UpgradeController {
   }
 
   /** Returns the remaining waves in order. Each is of one domain, and retried steps are first. */
-  private List<List<UpgradeStep.Builder>> planWaves(UpgradeDraft draft) {
+  private List<List<UpgradeStep.Builder>> planWaves(UpgradeEditor editor) {
     List<List<UpgradeStep.Builder>> waves = new ArrayList<>();
-    List<UpgradeStep.Builder> pending = draft.listServerSteps(StepState.STEP_STATE_PENDING);
+    List<UpgradeStep.Builder> pending = editor.listServerSteps(StepState.STEP_STATE_PENDING);
     for (boolean retry : List.of(true, false)) {
       Map<Integer, List<UpgradeStep.Builder>> lastWavesByDomain = new HashMap<>();
       for (UpgradeStep.Builder step : pending) {
         if (step.getRetry() == retry && isEligible(step)) {
           int domain = getServer(step).getMember().getDomain();
           List<UpgradeStep.Builder> wave = lastWavesByDomain.get(domain);
-          if (wave == null || wave.size() == draft.getStatus().getWaveSize()) {
+          if (wave == null || wave.size() == editor.getStatus().getWaveSize()) {
             wave = new ArrayList<>();
             lastWavesByDomain.put(domain, wave);
             waves.add(wave);
@@ -244,9 +247,9 @@ final class UpgradeController {
     return step.getRetry() && step.getDrainedIncarnation() == 0;
   }
 
-  private Optional<String> findWaveObstacle(UpgradeDraft draft, List<UpgradeStep.Builder> wave) {
+  private Optional<String> findWaveObstacle(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
     if (applications.hasDiskDurability()) {
-      long durationMillis = Math.min(draft.getRestartTimeoutMillis(), draft.getLastWaveMillis());
+      long durationMillis = Math.min(editor.getRestartTimeoutMillis(), editor.getLastWaveMillis());
       long remainingMillis =
           lastWaveEndMillis + WAVE_SPACING_FACTOR * durationMillis - clock.getMillis();
       if (remainingMillis > 0) {
@@ -264,14 +267,14 @@ final class UpgradeController {
         .map(server -> "server '" + Membership.getName(server) + "' is restarting or silent");
   }
 
-  private Optional<String> tryStartWave(UpgradeDraft draft, List<UpgradeStep.Builder> wave) {
-    UpgradeStatus.Builder status = draft.getStatus();
+  private Optional<String> tryStartWave(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
+    UpgradeStatus.Builder status = editor.getStatus();
     LockRecord.Builder lock =
         LockRecord.newBuilder()
             .setLockId(MaintenanceLocks.UPGRADE_LOCK_ID)
             .setReason(
                 "wave " + (status.getWavesCount() + 1) + " of upgrade " + status.getUpgradeId())
-            .setTtlMillis(draft.getRestartTimeoutMillis());
+            .setTtlMillis(editor.getRestartTimeoutMillis());
     for (UpgradeStep.Builder step : wave) {
       lock.addServers(
           LockedServer.newBuilder()
@@ -301,19 +304,22 @@ final class UpgradeController {
   private long chooseDrainedIncarnation(UpgradeStepOrBuilder step) {
     RegisterServerRequest registration = getServer(step).getRegistration();
     return step.getDrainedIncarnation() != 0
-            && Verdict.checkVersion(registration.getVersion(), step.getTargetVersion())
-                .equals(Verdict.PASSED)
+            && VerificationResult.checkVersion(registration.getVersion(), step.getTargetVersion())
+                .equals(VerificationResult.PASSED)
         ? step.getDrainedIncarnation()
         : registration.getIncarnation();
   }
 
   /** Selects the waves that start within the flush-ahead time, at the pace of the last wave. */
-  private void updateFlushAhead(UpgradeDraft draft) {
+  private void updateFlushAhead(UpgradeEditor editor) {
     long waveCount =
         Math.min(
-            MAX_FLUSH_AHEAD_WAVES, 1 + FLUSH_AHEAD_MILLIS / Math.max(1, draft.getLastWaveMillis()));
+            MAX_FLUSH_AHEAD_WAVES,
+            1 + FLUSH_AHEAD_MILLIS / Math.max(1, editor.getLastWaveMillis()));
     List<List<UpgradeStep.Builder>> waves =
-        planWaves(draft).stream().limit(Math.min(waveCount, draft.getAllowedWaveCount())).toList();
+        planWaves(editor).stream()
+            .limit(Math.min(waveCount, editor.getAllowedWaveCount()))
+            .toList();
     Set<Integer> serverIds = collectServerIds(waves.stream());
     nextWaveServerIds = collectServerIds(waves.stream().limit(1));
     if (!serverIds.equals(flushAheadServerIds)) {

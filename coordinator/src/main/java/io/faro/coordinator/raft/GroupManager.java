@@ -69,7 +69,7 @@ final class GroupManager implements CoordinatorGroup {
   public void requestMembers(List<String> addresses) {
     intendedAddresses = addresses;
     intendedAddressesTerm = memberSupplier.get().getInfo().getCurrentTerm();
-    loop.execute(() -> reconcile(addresses));
+    loop.execute(() -> reconcilePeers(addresses));
   }
 
   @Override
@@ -101,7 +101,7 @@ final class GroupManager implements CoordinatorGroup {
   }
 
   /** Gives each address the peer that runs there; an unreachable address keeps its voter. */
-  private void reconcile(List<String> addresses) {
+  private void reconcilePeers(List<String> addresses) {
     RaftMember member = memberSupplier.get();
     PeerIdentity identity = member.getIdentity();
     if (!member.getInfo().isLeaderReady() || member.isReconfiguring()) {
@@ -113,14 +113,14 @@ final class GroupManager implements CoordinatorGroup {
     }
     List<RaftPeer> voters = new ArrayList<>();
     for (String address : addresses) {
-      Optional<PeerState> answer = monitor.getObservation(address).findCurrentAnswer();
-      if (answer.filter(state -> state.getGroupId().isEmpty()).isPresent()) {
+      Optional<PeerState> response = monitor.getObservation(address).findCurrentResponse();
+      if (response.filter(state -> state.getGroupId().isEmpty()).isPresent()) {
         monitor.call(
             address,
             PeerMethods.JOIN,
             JoinRequest.newBuilder().setGroupId(identity.getGroupId()).build());
       }
-      answer
+      response
           .filter(
               state -> state.getGroupId().equals(identity.getGroupId()) && state.getReplicating())
           .map(state -> RaftMember.newPeer(state.getPeerId(), address))
@@ -161,38 +161,38 @@ final class GroupManager implements CoordinatorGroup {
     RaftMember member = memberSupplier.get();
     boolean self = address.equals(member.getIdentity().getAddress());
     PeerObservation observation = monitor.getObservation(address);
-    PeerState answer = self ? ownState.get() : observation.getLastAnswer();
+    PeerState response = self ? ownState.get() : observation.getLastResponse();
     CoordinatorStatus.Builder status =
         CoordinatorStatus.newBuilder()
             .setAddress(address)
             .setPeerId(findVoter(address).map(voter -> voter.getId().toString()).orElse(""))
-            .setVersion(answer.getVersion())
-            .setIncarnation(answer.getIncarnation())
-            .setHttpAddress(answer.getHttpAddress())
-            .setTerm(answer.getPosition().getCurrentTerm())
-            .setLastLogIndex(answer.getPosition().getLastLogIndex());
+            .setVersion(response.getVersion())
+            .setIncarnation(response.getIncarnation())
+            .setHttpAddress(response.getHttpAddress())
+            .setTerm(response.getPosition().getCurrentTerm())
+            .setLastLogIndex(response.getPosition().getLastLogIndex());
     if (self) {
       status.setState(CoordinatorState.COORDINATOR_STATE_LEADER);
     } else if (!observation.getFailure().isEmpty()) {
       status
           .setState(CoordinatorState.COORDINATOR_STATE_UNREACHABLE)
           .setDetail(observation.getFailure());
-    } else if (!answer.getGroupId().isEmpty()
-        && !answer.getGroupId().equals(member.getIdentity().getGroupId())) {
+    } else if (!response.getGroupId().isEmpty()
+        && !response.getGroupId().equals(member.getIdentity().getGroupId())) {
       status
           .setState(CoordinatorState.COORDINATOR_STATE_JOINING)
           .setDetail("it belongs to another Raft group; stop it, erase its data-dir and start it");
-    } else if (answer.getPeerId().isEmpty()
-        || !answer.getPeerId().equals(status.getPeerId())
+    } else if (response.getPeerId().isEmpty()
+        || !response.getPeerId().equals(status.getPeerId())
         || member.isReconfiguring()) {
       status
           .setState(CoordinatorState.COORDINATOR_STATE_JOINING)
           .setDetail("the group is being reconfigured");
-    } else if (!answer.getCaughtUp()) {
+    } else if (!response.getCaughtUp()) {
       status
           .setState(CoordinatorState.COORDINATOR_STATE_CATCHING_UP)
           .setDetail(
-              answer.getReplicating()
+              response.getReplicating()
                   ? "it is copying the log"
                   : "it restarted, and waits to hear from the other coordinators");
     } else {

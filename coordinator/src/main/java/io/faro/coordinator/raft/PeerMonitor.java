@@ -47,18 +47,19 @@ final class PeerMonitor {
                 PeerMethods.GET_PEER_STATE,
                 PeerStateRequest.newBuilder().setRequesterAddress(ownAddress).build())
             .whenComplete(
-                (answer, failure) -> {
-                  boolean wasReachable = observation.findCurrentAnswer().isPresent();
+                (response, failure) -> {
+                  boolean wasReachable = observation.findCurrentResponse().isPresent();
                   if (failure != null) {
                     observation.recordFailure(
                         RpcException.from(failure).getError().getMessage(), platform.getNanoTime());
-                  } else if (!answer.getAddress().equals(address)) {
+                  } else if (!response.getAddress().equals(address)) {
                     observation.recordFailure(
-                        "its advertised-address is " + answer.getAddress(), platform.getNanoTime());
+                        "its advertised-address is " + response.getAddress(),
+                        platform.getNanoTime());
                   } else {
-                    observation.recordAnswer(answer, platform.getNanoTime());
+                    observation.recordResponse(response, platform.getNanoTime());
                   }
-                  if (wasReachable != observation.findCurrentAnswer().isPresent()) {
+                  if (wasReachable != observation.findCurrentResponse().isPresent()) {
                     LOG.info(
                         "Coordinator {} is {}",
                         address,
@@ -77,10 +78,11 @@ final class PeerMonitor {
   /** Returns the answer of the leader of {@code groupId} with the highest term, if one answers. */
   Optional<PeerState> findLeader(String groupId) {
     return observationsByAddress.values().stream()
-        .flatMap(observation -> observation.findCurrentAnswer().stream())
+        .flatMap(observation -> observation.findCurrentResponse().stream())
         .filter(
-            answer -> answer.getGroupId().equals(groupId) && answer.getVoterAddressesCount() > 0)
-        .max(Comparator.comparingLong(answer -> answer.getPosition().getCurrentTerm()));
+            response ->
+                response.getGroupId().equals(groupId) && response.getVoterAddressesCount() > 0)
+        .max(Comparator.comparingLong(response -> response.getPosition().getCurrentTerm()));
   }
 
   <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(

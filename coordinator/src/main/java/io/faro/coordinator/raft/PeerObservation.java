@@ -11,19 +11,20 @@ final class PeerObservation {
   /** In a longer interval between two polls, the peer may have advanced unseen. */
   private static final long MAX_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private PeerState lastAnswer = PeerState.getDefaultInstance();
+  private PeerState lastResponse = PeerState.getDefaultInstance();
   private String failure = "not polled yet";
   private @Nullable RaftPosition witnessedPosition;
   private long lastPollNanos;
 
-  synchronized void recordAnswer(PeerState answer, long nowNanos) {
+  synchronized void recordResponse(PeerState response, long nowNanos) {
     recordPoll("", nowNanos);
-    if (answer.getCaughtUp()) {
-      witnessedPosition = answer.getPosition();
-    } else if (answer.getReplicating() || !answer.getPeerId().equals(lastAnswer.getPeerId())) {
+    if (response.getCaughtUp()) {
+      witnessedPosition = response.getPosition();
+    } else if (response.getReplicating()
+        || !response.getPeerId().equals(lastResponse.getPeerId())) {
       witnessedPosition = null;
     }
-    lastAnswer = answer;
+    lastResponse = response;
   }
 
   /** A refused connection fails at once and leaves no gap; a silent peer does leave one. */
@@ -32,12 +33,12 @@ final class PeerObservation {
   }
 
   /** Returns the answer to the last poll, or empty if that poll failed. */
-  synchronized Optional<PeerState> findCurrentAnswer() {
-    return failure.isEmpty() ? Optional.of(lastAnswer) : Optional.empty();
+  synchronized Optional<PeerState> findCurrentResponse() {
+    return failure.isEmpty() ? Optional.of(lastResponse) : Optional.empty();
   }
 
-  synchronized PeerState getLastAnswer() {
-    return lastAnswer;
+  synchronized PeerState getLastResponse() {
+    return lastResponse;
   }
 
   synchronized String getFailure() {

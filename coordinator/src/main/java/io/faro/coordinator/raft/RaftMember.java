@@ -171,13 +171,13 @@ final class RaftMember implements AutoCloseable {
             .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(batch.toByteArray())))
             .setType(RaftClientRequest.writeRequestType())
             .build();
-    return submit(() -> server.submitClientRequestAsync(request))
+    return submitRequest(() -> server.submitClientRequestAsync(request))
         .thenApply(
             reply -> reply.getMessage().getContent().equals(RaftStateMachine.APPLIED.getContent()));
   }
 
   CompletableFuture<RaftClientReply> setVoters(List<RaftPeer> voters) {
-    return submit(
+    return submitRequest(
         () ->
             server.setConfigurationAsync(
                 new SetConfigurationRequest(
@@ -185,7 +185,7 @@ final class RaftMember implements AutoCloseable {
   }
 
   CompletableFuture<RaftClientReply> transferLeadership(RaftPeerId targetId) {
-    return submit(
+    return submitRequest(
         () ->
             server.transferLeadershipAsync(
                 new TransferLeadershipRequest(
@@ -207,7 +207,7 @@ final class RaftMember implements AutoCloseable {
   }
 
   /** Returns a future that fails unless the request succeeds. */
-  private static CompletableFuture<RaftClientReply> submit(
+  private static CompletableFuture<RaftClientReply> submitRequest(
       Callable<CompletableFuture<RaftClientReply>> request) {
     try {
       return request

@@ -75,7 +75,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final PeerMonitor monitor;
   private final GroupManager groupManager;
   private volatile @Nullable RaftMember member;
-  private volatile List<String> unansweredAddresses = List.of();
+  private volatile List<String> silentAddresses = List.of();
   private boolean initialStateStored;
   private boolean closed;
   private int closedPollCount;
@@ -120,15 +120,15 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             PeerMethods.START_ELECTION)) {
       service.handle(
           method,
-          call -> answerBlocking(call, () -> getMember().receive(method, call.getRequest())));
+          call -> handleBlocking(call, () -> getMember().receive(method, call.getRequest())));
     }
     service.handle(
-        PeerMethods.JOIN, call -> answerBlocking(call, () -> joinGroup(call.getRequest())));
+        PeerMethods.JOIN, call -> handleBlocking(call, () -> joinGroup(call.getRequest())));
     service.handle(
         PeerMethods.GET_PEER_STATE,
         call ->
             call.completeWith(
-                CompletableFuture.supplyAsync(() -> answerPoll(call.getRequest()), loop)));
+                CompletableFuture.supplyAsync(() -> handlePoll(call.getRequest()), loop)));
     service.handle(
         PeerMethods.RESTART,
         call -> {
@@ -186,7 +186,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         ? subject + " knows no leader"
         : subject
             + " restarted, and does not vote until it hears from "
-            + unansweredAddresses
+            + silentAddresses
             + "; start them, if necessary with empty data directories, or use 'faro coordinator recover'";
   }
 
@@ -264,10 +264,10 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         monitor
             .findLeader(current.getIdentity().getGroupId())
             .filter(
-                answer ->
-                    answer.getPosition().getCurrentTerm() >= current.getInfo().getCurrentTerm());
+                response ->
+                    response.getPosition().getCurrentTerm() >= current.getInfo().getCurrentTerm());
     Set<String> addresses = groupManager.listAddresses();
-    leader.ifPresent(answer -> addresses.addAll(answer.getVoterAddressesList()));
+    leader.ifPresent(response -> addresses.addAll(response.getVoterAddressesList()));
     monitor.poll(addresses);
     if (leader.filter(PeerState::getRequesterRemoved).isPresent()) {
       listener.onRemoved();
@@ -292,22 +292,22 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
    * of another group does not, because that group may have replaced this one.
    */
   private void advanceGate(RaftMember current, List<String> voterAddresses) {
-    List<PeerState> answers = new ArrayList<>();
-    List<String> unanswered = new ArrayList<>();
+    List<PeerState> responses = new ArrayList<>();
+    List<String> silent = new ArrayList<>();
     for (String address : voterAddresses) {
       if (!address.equals(processState.getAddress())) {
         monitor
             .getObservation(address)
-            .findCurrentAnswer()
+            .findCurrentResponse()
             .filter(
-                answer ->
-                    answer.getGroupId().isEmpty()
-                        || answer.getGroupId().equals(current.getIdentity().getGroupId()))
-            .ifPresentOrElse(answers::add, () -> unanswered.add(address));
+                response ->
+                    response.getGroupId().isEmpty()
+                        || response.getGroupId().equals(current.getIdentity().getGroupId()))
+            .ifPresentOrElse(responses::add, () -> silent.add(address));
       }
     }
-    unansweredAddresses = unanswered;
-    VoteGate.computeFloor(answers.size() + unanswered.size(), answers)
+    silentAddresses = silent;
+    VoteGate.computeFloor(responses.size() + silent.size(), responses)
         .ifPresent(current.getGate()::offerFloor);
     current.getGate().recordOwnPosition(current.getPosition());
   }
@@ -325,7 +325,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         });
   }
 
-  private PeerState answerPoll(PeerStateRequest request) {
+  private PeerState handlePoll(PeerStateRequest request) {
     PeerState.Builder state = describeSelf().toBuilder();
     monitor
         .getObservation(request.getRequesterAddress())
@@ -354,7 +354,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   }
 
   /** Each peer has few requests in flight, which bounds the executor's queue. */
-  private <R extends MessageLite> void answerBlocking(Call<?, R> call, Callable<R> handler) {
+  private <R extends MessageLite> void handleBlocking(Call<?, R> call, Callable<R> handler) {
     receiverExecutor.execute(
         () -> {
           try {

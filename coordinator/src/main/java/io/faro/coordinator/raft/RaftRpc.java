@@ -77,27 +77,27 @@ final class RaftRpc implements RaftServerRpc {
     if (method.equals(PeerMethods.REQUEST_VOTE)) {
       RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
       checkReceived(request.getServerRequest(), acceptsCandidate(request));
-      return encode(server.requestVote(request));
+      return encodeMessage(server.requestVote(request));
     }
     if (method.equals(PeerMethods.APPEND_ENTRIES)) {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
       checkReceived(request.getServerRequest(), gate.acceptsLeader(request.getLeaderTerm()));
-      return encode(server.appendEntries(request));
+      return encodeMessage(server.appendEntries(request));
     }
     if (method.equals(PeerMethods.INSTALL_SNAPSHOT)) {
       InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(body);
       checkReceived(request.getServerRequest(), gate.acceptsLeader(request.getLeaderTerm()));
-      return encode(server.installSnapshot(request));
+      return encodeMessage(server.installSnapshot(request));
     }
     StartLeaderElectionRequestProto request = StartLeaderElectionRequestProto.parseFrom(body);
     checkReceived(request.getServerRequest(), gate.isCaughtUp());
-    return encode(server.startLeaderElection(request));
+    return encodeMessage(server.startLeaderElection(request));
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     checkGate(acceptsCandidate(request));
-    return send(
+    return sendRequest(
         PeerMethods.REQUEST_VOTE,
         request.getServerRequest(),
         request,
@@ -111,7 +111,7 @@ final class RaftRpc implements RaftServerRpc {
         Objects.requireNonNull(
             followersById.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
     AppendEntriesReplyProto reply =
-        send(
+        sendRequest(
             PeerMethods.APPEND_ENTRIES,
             request.getServerRequest(),
             request,
@@ -136,7 +136,7 @@ final class RaftRpc implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return send(
+    return sendRequest(
         PeerMethods.INSTALL_SNAPSHOT,
         request.getServerRequest(),
         request,
@@ -146,7 +146,7 @@ final class RaftRpc implements RaftServerRpc {
   @Override
   public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
       throws IOException {
-    return send(
+    return sendRequest(
         PeerMethods.START_ELECTION,
         request.getServerRequest(),
         request,
@@ -209,7 +209,7 @@ final class RaftRpc implements RaftServerRpc {
     }
   }
 
-  private <R> R send(
+  private <R> R sendRequest(
       Method<RaftMessage, RaftMessage> method,
       RaftRpcRequestProto header,
       MessageLite request,
@@ -222,7 +222,7 @@ final class RaftRpc implements RaftServerRpc {
     }
     try {
       return replyParser.parseFrom(
-          sender.send(address, method, encode(request)).get().getBody().toByteArray());
+          sender.send(address, method, encodeMessage(request)).get().getBody().toByteArray());
     } catch (ExecutionException e) {
       throw new PeerException(RpcException.from(e).getError().getMessage());
     } catch (InterruptedException e) {
@@ -231,7 +231,7 @@ final class RaftRpc implements RaftServerRpc {
     }
   }
 
-  private static RaftMessage encode(MessageLite message) {
+  private static RaftMessage encodeMessage(MessageLite message) {
     return RaftMessage.newBuilder().setBody(ByteString.copyFrom(message.toByteArray())).build();
   }
 

@@ -35,21 +35,22 @@ final class VoteGate {
    *
    * @param answers one from each other member that answered since this process started
    */
-  static Optional<RaftPosition> computeFloor(int otherMemberCount, Collection<PeerState> answers) {
+  static Optional<RaftPosition> computeFloor(
+      int otherMemberCount, Collection<PeerState> responses) {
     List<RaftPosition> witnessed =
-        answers.stream()
+        responses.stream()
             .filter(PeerState::hasRequesterPosition)
             .map(PeerState::getRequesterPosition)
             .toList();
     int memberCount = otherMemberCount + 1;
     int requiredCount = Math.min(otherMemberCount, memberCount - memberCount / 2);
-    if (witnessed.isEmpty() && answers.size() < requiredCount) {
+    if (witnessed.isEmpty() && responses.size() < requiredCount) {
       return Optional.empty();
     }
     List<RaftPosition> positions =
-        answers.size() < requiredCount
+        responses.size() < requiredCount
             ? witnessed
-            : answers.stream().map(PeerState::getPosition).toList();
+            : responses.stream().map(PeerState::getPosition).toList();
     return Optional.of(
         positions.stream().max(LOG_ORDER).orElse(EMPTY_POSITION).toBuilder()
             .setCurrentTerm(

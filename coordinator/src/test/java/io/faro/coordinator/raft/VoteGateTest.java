@@ -54,9 +54,9 @@ class VoteGateTest {
   void witnessedPositionSurvivesRefusedConnectionsButNotAGap() {
     PeerObservation observation = new PeerObservation();
     RaftPosition position = newPosition(2, 2, 15);
-    observation.recordAnswer(newAnswer(position).toBuilder().setCaughtUp(true).build(), 0);
+    observation.recordResponse(newAnswer(position).toBuilder().setCaughtUp(true).build(), 0);
     observation.recordFailure("refused", SECOND_NANOS);
-    observation.recordAnswer(newAnswer(newPosition(1, 1, 3)), 2 * SECOND_NANOS);
+    observation.recordResponse(newAnswer(newPosition(1, 1, 3)), 2 * SECOND_NANOS);
     assertThat(observation.findWitnessedPosition(2 * SECOND_NANOS)).contains(position);
 
     assertThat(observation.findWitnessedPosition(4 * SECOND_NANOS)).isEmpty();

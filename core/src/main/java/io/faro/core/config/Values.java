@@ -18,14 +18,14 @@ public final class Values {
 
   /** Parses a byte count such as {@code 256m} or {@code 100 GiB}. Units are powers of 1,024. */
   public static long parseSize(String text) {
-    Matcher matcher = match(SIZE, text, "a size such as 256m or 100g");
+    Matcher matcher = requireMatch(SIZE, text, "a size such as 256m or 100g");
     int shift = matcher.group(2) == null ? 0 : 10 * ("kmgtp".indexOf(matcher.group(2)) + 1);
     return Math.multiplyExact(Long.parseLong(matcher.group(1)), 1L << shift);
   }
 
   /** Parses a duration such as {@code 500ms}, {@code 90s}, {@code 10m} or {@code 2h}. */
   public static Duration parseDuration(String text) {
-    Matcher matcher = match(DURATION, text, "a duration such as 500ms, 90s or 10m");
+    Matcher matcher = requireMatch(DURATION, text, "a duration such as 500ms, 90s or 10m");
     if (matcher.group(1) == null) {
       return Duration.ZERO;
     }
@@ -40,7 +40,9 @@ public final class Values {
   }
 
   public static boolean parseBoolean(String text) {
-    return match(Pattern.compile("true|false"), text, "true or false").group().equals("true");
+    return requireMatch(Pattern.compile("true|false"), text, "true or false")
+        .group()
+        .equals("true");
   }
 
   public static Path parsePath(String text) {
@@ -54,7 +56,8 @@ public final class Values {
   public static Function<String, Integer> newIntegerParser(int min, int max) {
     String expected = "an integer from " + min + " to " + max;
     return text -> {
-      long value = Long.parseLong(match(Pattern.compile("-?\\d{1,18}"), text, expected).group());
+      long value =
+          Long.parseLong(requireMatch(Pattern.compile("-?\\d{1,18}"), text, expected).group());
       if (value < min || value > max) {
         throw newMismatchException(expected, text);
       }
@@ -79,7 +82,7 @@ public final class Values {
         Arrays.stream(text.split(",", -1)).map(String::strip).map(elementParser).toList();
   }
 
-  private static Matcher match(Pattern pattern, String text, String expected) {
+  private static Matcher requireMatch(Pattern pattern, String text, String expected) {
     Matcher matcher = pattern.matcher(text.strip().toLowerCase(Locale.ROOT));
     if (!matcher.matches()) {
       throw newMismatchException(expected, text);

@@ -53,7 +53,8 @@ public final class SystemPlatform implements Platform {
 
   @Override
   public EventLoop newEventLoop(String name) {
-    ScheduledThreadPoolExecutor executor = register(new ScheduledThreadPoolExecutor(1), name);
+    ScheduledThreadPoolExecutor executor =
+        registerExecutor(new ScheduledThreadPoolExecutor(1), name);
     executor.setRemoveOnCancelPolicy(true);
     return new EventLoop() {
       @Override
@@ -80,7 +81,7 @@ public final class SystemPlatform implements Platform {
     ThreadPoolExecutor executor =
         new ThreadPoolExecutor(
             threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>());
-    register(executor, name);
+    registerExecutor(executor, name);
     return task -> executor.execute(reportFailure(task));
   }
 
@@ -93,7 +94,7 @@ public final class SystemPlatform implements Platform {
     }
   }
 
-  private <T extends ThreadPoolExecutor> T register(T executor, String name) {
+  private <T extends ThreadPoolExecutor> T registerExecutor(T executor, String name) {
     executor.setThreadFactory(newThreadFactory(name));
     executor.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
     executors.add(executor);

@@ -73,7 +73,7 @@ public final class MemoryBudget {
 
   /** Returns whether {@link #tryReserve} would succeed. */
   public synchronized boolean isAvailable(long applicationId, long byteCount) {
-    return fits(applicationId, byteCount) && waiters.isFirst(applicationId);
+    return canReserve(applicationId, byteCount) && waiters.isFirst(applicationId);
   }
 
   /**
@@ -119,7 +119,7 @@ public final class MemoryBudget {
       Waiter waiter;
       Reservation reservation;
       synchronized (this) {
-        waiter = waiters.pollIf(next -> fits(next.applicationId, next.byteCount));
+        waiter = waiters.pollIf(next -> canReserve(next.applicationId, next.byteCount));
         if (waiter == null) {
           serving = false;
           return;
@@ -168,7 +168,7 @@ public final class MemoryBudget {
     removed.forEach(waiter -> waiter.result.completeExceptionally(failure));
   }
 
-  private boolean fits(long applicationId, long byteCount) {
+  private boolean canReserve(long applicationId, long byteCount) {
     long remainingBytes = pool.getFreeBytes() - reservedBytes - byteCount;
     return remainingBytes >= 0 && getUsedBytes(applicationId) / shareFactor <= remainingBytes;
   }

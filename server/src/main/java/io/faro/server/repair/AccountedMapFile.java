@@ -49,7 +49,7 @@ public final class AccountedMapFile {
     return CompletableFuture.supplyAsync(
         () ->
             paths.stream()
-                .map(path -> read(path, incarnation))
+                .map(path -> readMap(path, incarnation))
                 .filter(map -> map.getVersion() > 0)
                 .findFirst()
                 .orElse(ClusterMap.EMPTY),
@@ -65,7 +65,7 @@ public final class AccountedMapFile {
           ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + memberList.size());
           memberList.copyTo(content.putInt(0).putLong(incarnation));
           content.putInt(0, computeChecksum(content)).flip();
-          paths.forEach(path -> write(path, content.duplicate()));
+          paths.forEach(path -> writeContent(path, content.duplicate()));
         },
         executor);
   }
@@ -77,7 +77,7 @@ public final class AccountedMapFile {
         .toList();
   }
 
-  private ClusterMap read(Path path, long incarnation) {
+  private ClusterMap readMap(Path path, long incarnation) {
     try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.READ)) {
       ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_FILE_BYTES));
       file.read(content, 0);
@@ -95,7 +95,7 @@ public final class AccountedMapFile {
     return ClusterMap.EMPTY;
   }
 
-  private void write(Path path, ByteBuffer content) {
+  private void writeContent(Path path, ByteBuffer content) {
     try {
       files.delete(path);
       try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.WRITE)) {

@@ -62,7 +62,7 @@ final class GroupCopier {
               page.inlineBlocks().release();
               listingIncomplete |= page.incomplete();
               CompletableFuture<Void> copied =
-                  copyPage(new CopyLedger(page.entries(), group.placement(), goal.copyCount()));
+                  copyPage(new CopyTracker(page.entries(), group.placement(), goal.copyCount()));
               return page.nextCursor() == 0
                   ? copied.thenRun(this::checkListing)
                   : copied.thenCompose(ignored -> copyFrom(page.nextCursor()));
@@ -78,24 +78,24 @@ final class GroupCopier {
     }
   }
 
-  private CompletableFuture<Void> copyPage(CopyLedger ledger) {
-    return tryPeers(ledger, peer -> findCopies(peer, ledger))
-        .thenCompose(ignored -> tryPeers(ledger, peer -> pushMissing(peer, ledger)))
+  private CompletableFuture<Void> copyPage(CopyTracker tracker) {
+    return tryPeers(tracker, peer -> findCopies(peer, tracker))
+        .thenCompose(ignored -> tryPeers(tracker, peer -> pushMissing(peer, tracker)))
         .thenRun(
             () -> {
-              if (!ledger.isComplete()) {
+              if (!tracker.isComplete()) {
                 throw new IllegalStateException(lastProblem);
               }
             });
   }
 
-  /** Applies {@code step} to the peers in order until the ledger is complete. Never fails. */
+  /** Applies {@code step} to the peers in order until the tracker is complete. Never fails. */
   private CompletableFuture<Void> tryPeers(
-      CopyLedger ledger, Function<Member, CompletableFuture<Void>> step) {
+      CopyTracker tracker, Function<Member, CompletableFuture<Void>> step) {
     return runInSequence(
         goal.peers().iterator(),
         peer ->
-            ledger.isComplete()
+            tracker.isComplete()
                 ? CompletableFuture.completedFuture(null)
                 : step.apply(peer).exceptionallyAsync(this::recordProblem, context.loop));
   }
@@ -105,25 +105,25 @@ final class GroupCopier {
     return null;
   }
 
-  private CompletableFuture<Void> findCopies(Member peer, CopyLedger ledger) {
+  private CompletableFuture<Void> findCopies(Member peer, CopyTracker tracker) {
     List<BlockIndex> pages = new ArrayList<>();
     return context
         .peers
         .listBlocks(
             peer,
             group,
-            ledger.getIncompleteAttempts(),
-            page -> pages.add(ledger.filterIncomplete(page)))
+            tracker.getIncompleteAttempts(),
+            page -> pages.add(tracker.filterIncomplete(page)))
         .thenComposeAsync(
             ignored ->
                 leaving
                     ? context.peers.checkServing(peer)
                     : CompletableFuture.completedFuture(null),
             context.loop)
-        .thenRun(() -> pages.forEach(page -> ledger.recordCopies(peer.domain(), page)));
+        .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer.domain(), page)));
   }
 
-  private CompletableFuture<Void> pushMissing(Member peer, CopyLedger ledger) {
+  private CompletableFuture<Void> pushMissing(Member peer, CopyTracker tracker) {
     // The check avoids reading a batch for a peer that would reject it.
     return context
         .peers
@@ -131,16 +131,16 @@ final class GroupCopier {
         .thenCompose(
             ignored ->
                 runInSequence(
-                    ledger.listMissing(peer.domain(), context.batchBytes).iterator(),
+                    tracker.listMissing(peer.domain(), context.batchBytes).iterator(),
                     batch ->
                         context
                             .store
                             .fetch(group.getShuffle(), batch)
                             .thenComposeAsync(
-                                blocks -> pushBlocks(peer, blocks, ledger), context.loop)));
+                                blocks -> pushBlocks(peer, blocks, tracker), context.loop)));
   }
 
-  private CompletableFuture<Void> pushBlocks(Member peer, ByteBuf blocks, CopyLedger ledger) {
+  private CompletableFuture<Void> pushBlocks(Member peer, ByteBuf blocks, CopyTracker tracker) {
     int byteCount = blocks.readableBytes();
     if (byteCount == 0) {
       blocks.release();
@@ -154,7 +154,7 @@ final class GroupCopier {
         .thenRun(
             () -> {
               context.throttle.recordCopied(byteCount);
-              ledger.recordCopies(peer.domain(), blocks.nioBuffer());
+              tracker.recordCopies(peer.domain(), blocks.nioBuffer());
             })
         .whenComplete((ignored, failure) -> blocks.release());
   }

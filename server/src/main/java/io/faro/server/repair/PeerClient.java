@@ -56,12 +56,12 @@ final class PeerClient implements AutoCloseable {
             .addPartitionRanges(group.placement().endPartition())
             .setAttempts(ByteString.copyFrom(attempts.encode()))
             .build();
-    return connect(peer).thenCompose(connection -> listPages(connection, request, sink));
+    return connectToPeer(peer).thenCompose(connection -> listPages(connection, request, sink));
   }
 
   /** Fails unless {@code peer} takes writes, and so will flush what it holds before it stops. */
   CompletableFuture<Void> checkServing(Member peer) {
-    return connect(peer)
+    return connectToPeer(peer)
         .thenCompose(
             connection ->
                 connection.call(Methods.GET_PHASE, Empty.getDefaultInstance(), REQUEST_TIMEOUT))
@@ -89,7 +89,7 @@ final class PeerClient implements AutoCloseable {
                 PushSlice.newBuilder()
                     .setPlacement(ProtoConversions.toProto(group.placement()))
                     .setByteCount(blocks.readableBytes()));
-    return connect(peer)
+    return connectToPeer(peer)
         .thenCompose(
             connection ->
                 connection
@@ -133,7 +133,7 @@ final class PeerClient implements AutoCloseable {
             loop);
   }
 
-  private CompletableFuture<RpcConnection> connect(Member peer) {
+  private CompletableFuture<RpcConnection> connectToPeer(Member peer) {
     Throwable recentFailure = recentConnectFailures.get(peer);
     if (recentFailure != null) {
       return CompletableFuture.failedFuture(recentFailure);

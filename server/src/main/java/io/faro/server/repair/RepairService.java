@@ -99,7 +99,7 @@ public final class RepairService implements AutoCloseable {
         () -> {
           clusterMap = map;
           serverId = ownServerId;
-          scan();
+          scanGroups();
         });
   }
 
@@ -109,7 +109,7 @@ public final class RepairService implements AutoCloseable {
         () -> {
           if (evacuating != evacuate) {
             evacuating = evacuate;
-            scan();
+            scanGroups();
           }
         });
   }
@@ -145,12 +145,12 @@ public final class RepairService implements AutoCloseable {
           SCAN_DELAY,
           () -> {
             scanScheduled.set(false);
-            scan();
+            scanGroups();
           });
     }
   }
 
-  private void scan() {
+  private void scanGroups() {
     Member self = clusterMap.findMember(serverId);
     if (self == null || closed) {
       return;
@@ -171,7 +171,7 @@ public final class RepairService implements AutoCloseable {
 
   private void recheckBesideDeadServers() {
     if (clusterMap.getMembers().stream().anyMatch(RepairPolicy::isDead)) {
-      scan();
+      scanGroups();
       queue.markWritesBesideDeadServers();
       publishProgress();
       startPasses();
@@ -211,7 +211,7 @@ public final class RepairService implements AutoCloseable {
       queue.finishPass(pass);
       publishProgress();
     } else {
-      warn(pass.group(), failure);
+      logFailure(pass.group(), failure);
       loop.schedule(
           RETRY_DELAY,
           () -> {
@@ -234,7 +234,7 @@ public final class RepairService implements AutoCloseable {
     }
   }
 
-  private void warn(StoredGroup group, Throwable failure) {
+  private void logFailure(StoredGroup group, Throwable failure) {
     if (!warningSuppressed) {
       warningSuppressed = true;
       loop.schedule(MIN_WARNING_INTERVAL, () -> warningSuppressed = false);

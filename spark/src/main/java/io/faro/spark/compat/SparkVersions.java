@@ -39,7 +39,7 @@ public final class SparkVersions {
     try {
       return CHECKSUM == null ? new Object[0] : (Object[]) Handles.GET_CHECKSUMS.invoke(dependency);
     } catch (Throwable e) {
-      throw propagate(e);
+      throw propagateFailure(e);
     }
   }
 
@@ -47,7 +47,7 @@ public final class SparkVersions {
     try {
       Handles.UPDATE.invoke(checksum, key, value);
     } catch (Throwable e) {
-      throw propagate(e);
+      throw propagateFailure(e);
     }
   }
 
@@ -56,7 +56,7 @@ public final class SparkVersions {
     try {
       return CHECKSUM != null && (boolean) Handles.IS_RETRY_ENABLED.invoke(dependency);
     } catch (Throwable e) {
-      throw propagate(e);
+      throw propagateFailure(e);
     }
   }
 
@@ -71,7 +71,7 @@ public final class SparkVersions {
           Handles.CREATE_STATUS.invoke(
               MapStatus$.MODULE$, location, partitionLengths, mapId, checksum);
     } catch (Throwable e) {
-      throw propagate(e);
+      throw propagateFailure(e);
     }
   }
 
@@ -90,11 +90,11 @@ public final class SparkVersions {
           Handles.CREATE_SORTER.invoke(
               context, aggregator, Option.empty(), ordering, serializer, noChecksums);
     } catch (Throwable e) {
-      throw propagate(e);
+      throw propagateFailure(e);
     }
   }
 
-  private static RuntimeException propagate(Throwable failure) {
+  private static RuntimeException propagateFailure(Throwable failure) {
     if (failure instanceof Error error) {
       throw error;
     }

@@ -56,7 +56,7 @@ final class RecordWriter extends MemoryConsumer {
     this.encoder = encoder;
     this.buffer =
         new PartitionedBuffer(
-            encoder, metrics::incWriteTime, partitionCount, maxBufferBytes, this::reserve);
+            encoder, metrics::incWriteTime, partitionCount, maxBufferBytes, this::reserveMemory);
     this.streams = new SerializationStream[relocatable ? 1 : partitionCount];
   }
 
@@ -71,17 +71,17 @@ final class RecordWriter extends MemoryConsumer {
     stream.writeValue(value, OBJECT_TAG);
     stream.flush();
     if (!relocatable && buffer.getDrainCount() != drainCountAtRestart) {
-      drain(false);
+      drainBuffer(false);
     }
     writing = false;
   }
 
   private SerializationStream openStream(int partition) throws IOException {
     if (streamCount == streamCapacity) {
-      if (reserve(STREAMS_PER_RESERVATION * STREAM_BYTES)) {
+      if (reserveMemory(STREAMS_PER_RESERVATION * STREAM_BYTES)) {
         streamCapacity += STREAMS_PER_RESERVATION;
       } else {
-        drain(false);
+        drainBuffer(false);
       }
     }
     buffer.selectPartition(partition);
@@ -94,7 +94,7 @@ final class RecordWriter extends MemoryConsumer {
   /** Emits all records. */
   void finish() throws IOException {
     beginWriting();
-    drain(true);
+    drainBuffer(true);
   }
 
   /** Some Spark operators catch the failure of a spill, after which the output is incomplete. */
@@ -105,7 +105,7 @@ final class RecordWriter extends MemoryConsumer {
     writing = true;
   }
 
-  private void drain(boolean last) throws IOException {
+  private void drainBuffer(boolean last) throws IOException {
     for (int index = 0; index < streams.length; index++) {
       SerializationStream stream = streams[index];
       if (stream != null) {
@@ -120,7 +120,7 @@ final class RecordWriter extends MemoryConsumer {
     drainCountAtRestart = buffer.getDrainCount();
   }
 
-  private boolean reserve(long byteCount) {
+  private boolean reserveMemory(long byteCount) {
     long granted = acquireMemory(byteCount);
     if (granted < byteCount) {
       freeMemory(granted);
@@ -136,7 +136,7 @@ final class RecordWriter extends MemoryConsumer {
       return 0;
     }
     writing = true;
-    drain(false);
+    drainBuffer(false);
     writing = false;
     return releaseMemory();
   }

@@ -79,42 +79,43 @@ final class FaultInjector {
     List<LocalNode> domain = control.listServersOfDomain(server);
     List<FaultyNetwork> clients = load.getClientNetworks();
     switch (kind) {
-      case KILL -> restart(domain, Stop.KILL);
-      case POWER_LOSS -> restart(domain, Stop.POWER_LOSS);
-      case PAUSE -> pause(server);
-      case RESTART -> restart(domain, Stop.PLANNED);
-      case PARTITION -> partition(server, NetworkFault.Type.BLOCK_BOTH, List.of());
-      case PARTITION_OUTBOUND -> partition(server, NetworkFault.Type.BLOCK_SENT, List.of());
-      case PARTITION_INBOUND -> partition(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
+      case KILL -> restartNodes(domain, Stop.KILL);
+      case POWER_LOSS -> restartNodes(domain, Stop.POWER_LOSS);
+      case PAUSE -> pauseNode(server);
+      case RESTART -> restartNodes(domain, Stop.PLANNED);
+      case PARTITION -> partitionServer(server, NetworkFault.Type.BLOCK_BOTH, List.of());
+      case PARTITION_OUTBOUND -> partitionServer(server, NetworkFault.Type.BLOCK_SENT, List.of());
+      case PARTITION_INBOUND ->
+          partitionServer(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
       case PARTITION_FROM_COORDINATORS ->
-          partition(server, NetworkFault.Type.BLOCK_BOTH, cluster.getCoordinatorAddresses());
+          partitionServer(server, NetworkFault.Type.BLOCK_BOTH, cluster.getCoordinatorAddresses());
       case PARTITION_FROM_CLIENT ->
           disturbClients(List.of(drawElement(clients)), server, NetworkFault.Type.BLOCK_BOTH);
       case LOST_ACKNOWLEDGEMENTS ->
           disturbClients(clients, server, NetworkFault.Type.LOSE_RESPONSES);
       case NETWORK_BIT_FLIPS -> disturbClients(clients, server, NetworkFault.Type.FLIP_BITS);
-      case ERASED_DISKS -> erase(domain);
+      case ERASED_DISKS -> eraseServers(domain);
       case ROLLED_BACK_DISKS -> rollBackServer(server);
       case SECOND_ERASURE -> eraseTwoServers(server);
       case DISK_BIT_FLIPS -> flipBits(domain);
       case FULL_DISK -> disturbDisks(server, DiskFault.Type.FULL, maxFaultMillis);
       case FAILED_DISK -> disturbDisks(server, DiskFault.Type.FAILED, maxFaultMillis);
       case HUNG_DISK -> disturbDisks(server, DiskFault.Type.HUNG, 2 * maxFaultMillis);
-      case DECOMMISSION -> decommission(server);
-      case LEADER_KILL -> restart(List.of(control.getLeader()), Stop.KILL);
-      case LEADER_PAUSE -> pause(control.getLeader());
+      case DECOMMISSION -> decommissionServer(server);
+      case LEADER_KILL -> restartNodes(List.of(control.getLeader()), Stop.KILL);
+      case LEADER_PAUSE -> pauseNode(control.getLeader());
       case ALL_COORDINATORS_KILL -> killAllCoordinators();
       case ERASED_COORDINATOR -> damageFollower(false);
       case ROLLED_BACK_COORDINATOR -> damageFollower(true);
-      case UPGRADE -> upgrade(List.of());
-      case CRASH_DURING_UPGRADE -> upgrade(List.of(server, control.getLeader()));
-      case ALL_SERVERS_RESTART -> restart(cluster.getServers(), Stop.PLANNED);
-      case ALL_SERVERS_ERASED -> erase(cluster.getServers());
+      case UPGRADE -> runUpgrade(List.of());
+      case CRASH_DURING_UPGRADE -> runUpgrade(List.of(server, control.getLeader()));
+      case ALL_SERVERS_RESTART -> restartNodes(cluster.getServers(), Stop.PLANNED);
+      case ALL_SERVERS_ERASED -> eraseServers(cluster.getServers());
       case ALL_SERVERS_BIT_FLIPS -> flipBits(cluster.getServers());
     }
   }
 
-  private void restart(List<LocalNode> nodes, Stop stop) throws Exception {
+  private void restartNodes(List<LocalNode> nodes, Stop stop) throws Exception {
     control.stopNodes(nodes, stop);
     for (LocalNode node : nodes) {
       sleepUpTo(maxFaultMillis / nodes.size());
@@ -122,13 +123,13 @@ final class FaultInjector {
     }
   }
 
-  private void pause(LocalNode node) throws Exception {
+  private void pauseNode(LocalNode node) throws Exception {
     node.sendSignal("STOP");
     sleepUpTo(maxFaultMillis);
     node.sendSignal("CONT");
   }
 
-  private void partition(LocalNode server, NetworkFault.Type type, List<Address> peers)
+  private void partitionServer(LocalNode server, NetworkFault.Type type, List<Address> peers)
       throws Exception {
     control.setFault(
         server, new NetworkFault(type, peers.stream().map(Address::toString).toList()));
@@ -144,7 +145,7 @@ final class FaultInjector {
     clients.forEach(client -> client.setFault(NetworkFault.NONE));
   }
 
-  private void erase(List<LocalNode> servers) throws Exception {
+  private void eraseServers(List<LocalNode> servers) throws Exception {
     stopForDamage(servers, drawStop());
     for (LocalNode server : servers) {
       DataFiles.erase(server);
@@ -167,7 +168,7 @@ final class FaultInjector {
     stopForDamage(List.of(first), Stop.KILL);
     DataFiles.erase(first);
     control.waitUntilRepairedWithout(first);
-    erase(List.of(drawOtherElement(cluster.getServers(), first)));
+    eraseServers(List.of(drawOtherElement(cluster.getServers(), first)));
     first.release();
   }
 
@@ -196,14 +197,14 @@ final class FaultInjector {
     }
   }
 
-  private void decommission(LocalNode server) throws Exception {
+  private void decommissionServer(LocalNode server) throws Exception {
     DecommissionServerRequest request =
         DecommissionServerRequest.newBuilder().setServer(server.getName()).build();
     Polling.waitUntil(
         "the decommission of " + server,
         ClusterControl.TIMEOUT,
         () -> admin.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned());
-    erase(List.of(server));
+    eraseServers(List.of(server));
     admin.call(AdminMethods.DECOMMISSION_SERVER, request.toBuilder().setCancel(true).build());
   }
 
@@ -233,7 +234,7 @@ final class FaultInjector {
     leader.release();
   }
 
-  private void upgrade(List<LocalNode> crashingNodes) throws Exception {
+  private void runUpgrade(List<LocalNode> crashingNodes) throws Exception {
     admin.call(
         AdminMethods.START_UPGRADE,
         StartUpgradeRequest.newBuilder().setRequestId(UUID.randomUUID().toString()).build());

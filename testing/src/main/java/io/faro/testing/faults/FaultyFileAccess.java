@@ -63,7 +63,7 @@ final class FaultyFileAccess implements FileAccess {
 
   @Override
   public void rename(Path source, Path target) throws IOException {
-    modify(
+    applyModification(
         source,
         () -> {
           delegate.rename(source, target);
@@ -74,7 +74,7 @@ final class FaultyFileAccess implements FileAccess {
 
   @Override
   public void delete(Path file) throws IOException {
-    modify(
+    applyModification(
         file,
         () -> {
           delegate.delete(file);
@@ -84,7 +84,7 @@ final class FaultyFileAccess implements FileAccess {
 
   @Override
   public void syncDirectory(Path directory) throws IOException {
-    modify(directory, () -> delegate.syncDirectory(directory));
+    applyModification(directory, () -> delegate.syncDirectory(directory));
   }
 
   @Override
@@ -111,7 +111,7 @@ final class FaultyFileAccess implements FileAccess {
     }
   }
 
-  private void modify(Path path, Modification modification) throws IOException {
+  private void applyModification(Path path, Modification modification) throws IOException {
     applyFault(path);
     powerLock.readLock().lock();
     try {
@@ -141,7 +141,7 @@ final class FaultyFileAccess implements FileAccess {
       if (fault.getType(path) == DiskFault.Type.FULL) {
         throw new IOException("No space left on device");
       }
-      modify(
+      applyModification(
           path,
           () -> {
             syncedSizesOfDirtyFiles.putIfAbsent(path, file.getSize());
@@ -151,7 +151,7 @@ final class FaultyFileAccess implements FileAccess {
 
     @Override
     public void sync() throws IOException {
-      modify(
+      applyModification(
           path,
           () -> {
             file.sync();

@@ -44,7 +44,7 @@ final class DataCheck {
           job.getDurability() == Durability.REPLICATED
               && acknowledgement.serverIds().stream().distinct().count() >= 2;
       if (!replicated && !acknowledgement.synced()) {
-        report(
+        reportViolation(
             Promise.SAVED_MEANS_ACKNOWLEDGED,
             "attempt " + attempt.attemptId() + " was reported as saved with " + acknowledgement);
       }
@@ -52,7 +52,7 @@ final class DataCheck {
     long writtenBytes = attempt.written().stream().mapToLong(Content::byteCount).sum();
     long pushedBytes = acknowledgements.stream().mapToLong(Acknowledgement::byteCount).sum();
     if (pushedBytes < writtenBytes) {
-      report(
+      reportViolation(
           Promise.SAVED_MEANS_ACKNOWLEDGED,
           "attempt %d was reported as saved after pushing %d of %d bytes"
               .formatted(attempt.attemptId(), pushedBytes, writtenBytes));
@@ -66,14 +66,14 @@ final class DataCheck {
     for (Commit commit : job.getEvents(Commit.class)) {
       Attempt attempt = attemptsById.get(commit.attemptId());
       if (attempt == null || !attempt.saved()) {
-        report(
+        reportViolation(
             Promise.ONE_SAVED_ATTEMPT_COMMITS,
             "attempt " + commit.attemptId() + " committed, but was not saved");
         continue;
       }
       Attempt previous = committedByMap.putIfAbsent(attempt.mapIndex(), attempt);
       if (previous != null && previous.attemptId() != attempt.attemptId()) {
-        report(
+        reportViolation(
             Promise.ONE_SAVED_ATTEMPT_COMMITS,
             "attempts %d and %d of map %d both committed"
                 .formatted(previous.attemptId(), attempt.attemptId(), attempt.mapIndex()));
@@ -93,21 +93,23 @@ final class DataCheck {
     for (Content delivered : read.delivered()) {
       Content written = expected.remove(StreamId.of(delivered));
       if (written == null) {
-        report(Promise.ONLY_COMMITTED_DATA, subject + " delivered unexpected " + delivered);
+        reportViolation(
+            Promise.ONLY_COMMITTED_DATA, subject + " delivered unexpected " + delivered);
       } else if (!written.equals(delivered)
           && (read.failure() == null || delivered.byteCount() >= written.byteCount())) {
-        report(Promise.EXACTLY_ONCE, subject + " delivered " + delivered + " for " + written);
+        reportViolation(
+            Promise.EXACTLY_ONCE, subject + " delivered " + delivered + " for " + written);
       }
     }
     if (read.failure() == null && !expected.isEmpty()) {
-      report(
+      reportViolation(
           Promise.EXACTLY_ONCE,
           "%s ended normally without %d streams, such as %s"
               .formatted(subject, expected.size(), expected.values().iterator().next()));
     }
   }
 
-  private void report(Promise promise, String evidence) {
+  private void reportViolation(Promise promise, String evidence) {
     violations.accept(job.newViolation(promise, evidence));
   }
 }

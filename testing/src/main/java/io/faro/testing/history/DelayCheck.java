@@ -60,7 +60,8 @@ final class DelayCheck {
         .forEach(
             (fault, delayMillis) -> {
               if (delayMillis > REDIRECT_LIMIT_MILLIS && !isRepeated(fault)) {
-                report(Promise.JOB_DELAY_LIMIT, "waited " + delayMillis + " ms during " + fault);
+                reportViolation(
+                    Promise.JOB_DELAY_LIMIT, "waited " + delayMillis + " ms during " + fault);
               }
             });
   }
@@ -84,14 +85,14 @@ final class DelayCheck {
 
   private void checkLength(Promise promise, Interval time, long limitMillis) {
     if (time.computeLengthMillis() > limitMillis) {
-      report(
+      reportViolation(
           promise,
           "waited %d ms at %s, during %s"
               .formatted(time.computeLengthMillis(), time, job.findFaults(time)));
     }
   }
 
-  private void report(Promise promise, String evidence) {
+  private void reportViolation(Promise promise, String evidence) {
     violations.accept(job.newViolation(promise, evidence));
   }
 }

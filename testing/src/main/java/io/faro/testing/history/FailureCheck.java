@@ -26,7 +26,8 @@ final class FailureCheck {
   void run() {
     List<JobEnd> ends = job.getEvents(JobEnd.class);
     if (ends.isEmpty()) {
-      report(Promise.NO_FAILED_JOB, "it started at " + job.start().timeMillis() + " and hung");
+      reportViolation(
+          Promise.NO_FAILED_JOB, "it started at " + job.start().timeMillis() + " and hung");
     }
     for (JobEnd end : ends) {
       checkFailure("the job", job.getTimeSinceStart(end.timeMillis()), end.failure());
@@ -39,7 +40,7 @@ final class FailureCheck {
 
   private void checkFailure(String subject, Interval time, @Nullable Failure failure) {
     if (failure != null && !overlapsLongOutage(time)) {
-      report(Promise.NO_FAILED_JOB, subject + " at " + time + " failed: " + failure);
+      reportViolation(Promise.NO_FAILED_JOB, subject + " at " + time + " failed: " + failure);
     }
   }
 
@@ -55,21 +56,24 @@ final class FailureCheck {
     boolean serversDown = concurrentLoss || overlapsLongOutage(read.time());
     if (failure.type() == Failure.Type.DATA_LOSS) {
       if (lossCauses.isEmpty()) {
-        report(Promise.SAVED_DATA_SURVIVES, evidence);
+        reportViolation(Promise.SAVED_DATA_SURVIVES, evidence);
       } else if (!read.delivered().isEmpty()
           && !concurrentLoss
           && lossCauses.stream().noneMatch(fault -> fault.impact().isCorruption())) {
-        report(Promise.EXPLICIT_LOSS, "data preceded the error for an earlier loss; " + evidence);
+        reportViolation(
+            Promise.EXPLICIT_LOSS, "data preceded the error for an earlier loss; " + evidence);
       }
     } else if (failure.type() == Failure.Type.OTHER || !serversDown) {
-      report(lossCauses.isEmpty() ? Promise.NO_FAILED_JOB : Promise.EXPLICIT_LOSS, evidence);
+      reportViolation(
+          lossCauses.isEmpty() ? Promise.NO_FAILED_JOB : Promise.EXPLICIT_LOSS, evidence);
       return;
     }
     if (PARTITION
         .matcher(failure.message())
         .results()
         .noneMatch(match -> read.partitions().contains(Integer.parseInt(match.group(1))))) {
-      report(Promise.EXPLICIT_LOSS, "the error names no partition of the read; " + evidence);
+      reportViolation(
+          Promise.EXPLICIT_LOSS, "the error names no partition of the read; " + evidence);
     }
   }
 
@@ -77,7 +81,7 @@ final class FailureCheck {
     return job.findFaults(time).stream().anyMatch(fault -> fault.impact() == Impact.LONG_OUTAGE);
   }
 
-  private void report(Promise promise, String evidence) {
+  private void reportViolation(Promise promise, String evidence) {
     violations.accept(job.newViolation(promise, evidence));
   }
 }

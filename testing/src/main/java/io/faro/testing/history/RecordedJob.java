@@ -60,12 +60,12 @@ public final class RecordedJob {
 
   /** Runs the job. The future completes normally, on the context's loop, when it has ended. */
   public CompletableFuture<Void> run(Application application) {
-    record(new Event.JobStart(name, context.getTimeMillis(), shuffle.durability()));
+    recordEvent(new Event.JobStart(name, context.getTimeMillis(), shuffle.durability()));
     return CompletableFuture.supplyAsync(() -> application.registerShuffle(shuffle), context.loop())
         .thenCompose(handle -> runStages(application, handle))
         .handleAsync(
             (unused, failure) -> {
-              record(
+              recordEvent(
                   new Event.JobEnd(name, context.getTimeMillis(), JobContext.toFailure(failure)));
               return null;
             },
@@ -81,21 +81,24 @@ public final class RecordedJob {
     Range allMaps = new Range(0, spec.mapCount());
     List<RecordedAttempt> attempts = createAttempts(handle);
     return recordWait(Operation.WRITE, () -> attempts.stream().map(RecordedAttempt::writeFirstHalf))
-        .thenCompose(unused -> idle(spec.pacing().mapMillis()))
+        .thenCompose(unused -> scheduleDelay(spec.pacing().mapMillis()))
         .thenCompose(
-            unused -> recordWait(Operation.WRITE, () -> attempts.stream().map(this::finish)))
-        .thenCompose(unused -> idle(spec.pacing().readDelayMillis()))
+            unused -> recordWait(Operation.WRITE, () -> attempts.stream().map(this::finishAttempt)))
+        .thenCompose(unused -> scheduleDelay(spec.pacing().readDelayMillis()))
         .thenCompose(
             unused ->
                 recordWait(
                     Operation.READ,
-                    () -> dividePartitions().map(partitions -> read(handle, partitions, allMaps))))
-        .thenCompose(unused -> idle(spec.pacing().reduceMillis()))
+                    () ->
+                        dividePartitions()
+                            .map(partitions -> readPartitions(handle, partitions, allMaps))))
+        .thenCompose(unused -> scheduleDelay(spec.pacing().reduceMillis()))
         .thenCompose(
             unused -> {
               Range partitions = drawRange(spec.partitionCount());
               Range maps = drawRange(spec.mapCount());
-              return recordWait(Operation.READ, () -> Stream.of(read(handle, partitions, maps)));
+              return recordWait(
+                  Operation.READ, () -> Stream.of(readPartitions(handle, partitions, maps)));
             })
         .whenComplete(
             (unused, failure) -> {
@@ -117,19 +120,20 @@ public final class RecordedJob {
     return attempts;
   }
 
-  private CompletableFuture<Void> finish(RecordedAttempt attempt) {
+  private CompletableFuture<Void> finishAttempt(RecordedAttempt attempt) {
     return attempt
         .finish()
-        .thenAccept(result -> result.ifPresent(commit -> commit(attempt.getMapIndex(), commit)));
+        .thenAccept(result -> result.ifPresent(commit -> commitMap(attempt.getMapIndex(), commit)));
   }
 
-  private void commit(int mapIndex, MapCommit commit) {
+  private void commitMap(int mapIndex, MapCommit commit) {
     if (registry.commit(mapIndex, commit)) {
-      record(new Event.Commit(name, commit.attemptId()));
+      recordEvent(new Event.Commit(name, commit.attemptId()));
     }
   }
 
-  private CompletableFuture<Void> read(ShuffleHandle handle, Range partitions, Range maps) {
+  private CompletableFuture<Void> readPartitions(
+      ShuffleHandle handle, Range partitions, Range maps) {
     long startMillis = context.getTimeMillis();
     RecordingClient client = context.clients().get(random.nextInt(context.clients().size()));
     ShuffleReader reader =
@@ -146,7 +150,7 @@ public final class RecordedJob {
         .handleAsync(
             (unused, failure) -> {
               reader.close();
-              record(
+              recordEvent(
                   new Event.Read(
                       name,
                       context.getTimeSince(startMillis),
@@ -180,11 +184,12 @@ public final class RecordedJob {
   private CompletableFuture<Void> recordWait(
       Operation operation, Supplier<Stream<CompletableFuture<Void>>> tasks) {
     long startMillis = context.getTimeMillis();
-    return Futures.allOf(tasks.get())
-        .thenRun(() -> record(new Event.Wait(name, context.getTimeSince(startMillis), operation)));
+    return Futures.allOf(tasks.get().toList())
+        .thenRun(
+            () -> recordEvent(new Event.Wait(name, context.getTimeSince(startMillis), operation)));
   }
 
-  private CompletableFuture<Void> idle(long millis) {
+  private CompletableFuture<Void> scheduleDelay(long millis) {
     CompletableFuture<Void> elapsed = new CompletableFuture<>();
     context.loop().schedule(Duration.ofMillis(millis), () -> elapsed.complete(null));
     return elapsed.runAfterEitherAsync(expedited, () -> {}, context.loop());
@@ -206,7 +211,7 @@ public final class RecordedJob {
     return new Range(start, random.nextInt(start, count) + 1);
   }
 
-  private void record(Event event) {
+  private void recordEvent(Event event) {
     context.history().accept(event);
   }
 }

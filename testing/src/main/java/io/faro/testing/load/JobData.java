@@ -51,7 +51,8 @@ public final class JobData {
 
   /** Returns the length of a map's output for a partition: 50% to 150% of the partition's mean. */
   public long getLength(int mapIndex, int partition) {
-    return Math.round(meanLengths[partition] * (0.5 + toFraction(hash(mapIndex, partition))));
+    return Math.round(
+        meanLengths[partition] * (0.5 + toFraction(computeHash(mapIndex, partition))));
   }
 
   /** Returns the exact size of the committed output. */
@@ -66,7 +67,7 @@ public final class JobData {
   }
 
   public ExtraAttempt getExtraAttempt(int mapIndex) {
-    double draw = toFraction(hash(mapIndex, -1)) - job.extraAttempts().failedFraction();
+    double draw = toFraction(computeHash(mapIndex, -1)) - job.extraAttempts().failedFraction();
     if (draw < 0) {
       return ExtraAttempt.FAILED;
     }
@@ -83,11 +84,11 @@ public final class JobData {
    */
   public ByteBuffer getChunk(
       int mapIndex, int partition, boolean committed, long offset, int length) {
-    long start = Hashing.combine(hash(mapIndex, partition), committed ? 1 : 0) >>> 2;
+    long start = Hashing.combine(computeHash(mapIndex, partition), committed ? 1 : 0) >>> 2;
     return ByteBuffer.wrap(POOL, (int) ((start + offset) % POOL_PERIOD), length);
   }
 
-  private long hash(int mapIndex, int partition) {
+  private long computeHash(int mapIndex, int partition) {
     return Hashing.combine(Hashing.combine(job.seed(), mapIndex), partition);
   }
 

@@ -37,11 +37,11 @@ final class SimulatedFaults {
 
   List<Kind> listKinds() {
     return List.of(
-        new Kind("kill", Impact.MASKED, this::kill),
+        new Kind("kill", Impact.MASKED, this::killServer),
         new Kind("power-loss", Impact.MASKED, this::losePower),
         new Kind("power-loss-in-stop", Impact.MASKED, this::losePowerInStop),
-        new Kind("pause", Impact.MASKED, this::pause),
-        new Kind("partition", Impact.MASKED, this::partition),
+        new Kind("pause", Impact.MASKED, this::pauseServer),
+        new Kind("partition", Impact.MASKED, this::partitionServer),
         new Kind("connection-resets", Impact.MASKED, this::resetConnections),
         new Kind("erased-disks", Impact.ONE_COPY_ERASED, this::eraseDisks),
         new Kind("old-disks", Impact.ONE_COPY_ERASED, this::rollBackDisks),
@@ -54,12 +54,12 @@ final class SimulatedFaults {
         new Kind("erase-all", Impact.ALL_COPIES_ERASED, server -> eraseAll()),
         new Kind("coordinator-outage", Impact.MASKED, this::stopCoordinators),
         new Kind("maintenance", Impact.MASKED, this::runMaintenance),
-        new Kind("decommission", Impact.MASKED, this::decommission),
+        new Kind("decommission", Impact.MASKED, this::decommissionServer),
         new Kind("upgrade", Impact.MASKED, server -> upgrade.run(MAX_RESTART_SECONDS, null)),
         new Kind("crash-in-upgrade", Impact.OUTAGE, server -> upgrade.run(20, server)));
   }
 
-  private void kill(SimulatedServer server) {
+  private void killServer(SimulatedServer server) {
     server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS));
     server.getProcess().close();
   }
@@ -83,7 +83,7 @@ final class SimulatedFaults {
     losePower(server);
   }
 
-  private void pause(SimulatedServer server) {
+  private void pauseServer(SimulatedServer server) {
     server.getProcess().pause();
     scheduler.runFor(cluster.drawDuration(MAX_RESTART_SECONDS));
     server.getProcess().resume();
@@ -96,7 +96,7 @@ final class SimulatedFaults {
   }
 
   /** Cuts one or both directions between the server and everything, executors or coordinators. */
-  private void partition(SimulatedServer server) {
+  private void partitionServer(SimulatedServer server) {
     String prefix = cluster.draw(List.of("", "executor", "executor0", "coordinator"));
     BiPredicate<String, String> outbound =
         (source, target) -> source.equals(server.getName()) && target.startsWith(prefix);
@@ -116,7 +116,7 @@ final class SimulatedFaults {
 
   private void eraseDisks(SimulatedServer server) {
     server.runAfterNextExit(server.getDisks()::erase);
-    kill(server);
+    killServer(server);
   }
 
   /** Restores the disks of an earlier incarnation's crash or planned stop. */
@@ -133,7 +133,7 @@ final class SimulatedFaults {
       server.requestStop();
       waitForExit(server);
     } else {
-      kill(server);
+      killServer(server);
     }
   }
 
@@ -206,7 +206,7 @@ final class SimulatedFaults {
   }
 
   /** Adds a server, and then decommissions and removes {@code server}. */
-  private void decommission(SimulatedServer server) {
+  private void decommissionServer(SimulatedServer server) {
     cluster.addServer();
     cluster.waitUntilHealthy();
     DecommissionServerRequest request =

@@ -54,11 +54,11 @@ final class SimulatedFile {
   /** Keeps each unsynced sector with {@code survivalProbability}, and any unsynced size. */
   void losePower(RandomGenerator random, double survivalProbability) {
     for (int index = unsyncedWrites.size() - 1; index >= 0; index--) {
-      apply(unsyncedWrites.get(index).offset(), unsyncedWrites.get(index).oldBytes());
+      applySector(unsyncedWrites.get(index).offset(), unsyncedWrites.get(index).oldBytes());
     }
     for (SectorWrite write : unsyncedWrites) {
       if (random.nextDouble() < survivalProbability) {
-        apply(write.offset(), write.newBytes());
+        applySector(write.offset(), write.newBytes());
       }
     }
     if (random.nextBoolean()) {
@@ -82,7 +82,7 @@ final class SimulatedFile {
     return copy;
   }
 
-  private void apply(int offset, byte[] sector) {
+  private void applySector(int offset, byte[] sector) {
     System.arraycopy(sector, 0, bytes, offset, sector.length);
   }
 }

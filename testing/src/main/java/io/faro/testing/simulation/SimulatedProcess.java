@@ -192,7 +192,7 @@ final class SimulatedProcess implements Platform {
           delay,
           () -> {
             if (!cancelled) {
-              loop.execute(this::fire);
+              loop.execute(this::runUnlessCancelled);
             }
           });
     }
@@ -202,7 +202,7 @@ final class SimulatedProcess implements Platform {
       cancelled = true;
     }
 
-    private void fire() {
+    private void runUnlessCancelled() {
       if (!cancelled) {
         task.run();
         if (repeating) {

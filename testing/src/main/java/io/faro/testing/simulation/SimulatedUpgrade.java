@@ -41,7 +41,7 @@ final class SimulatedUpgrade {
       cluster.scheduler.runFor(cluster.drawDuration(10));
       crashingServer.losePower();
     }
-    cluster.pollUntilClear(() -> advance(crashingServer != null));
+    cluster.pollUntilClear(() -> advanceUpgrade(crashingServer != null));
     for (int index = 0; index < servers.size(); index++) {
       SimulatedServer server = servers.get(index);
       int stopCount = server.getPlannedStopCount() - stopCounts[index];
@@ -55,7 +55,7 @@ final class SimulatedUpgrade {
   }
 
   /** Returns why the upgrade is not complete. Only a crash may pause it, and it is resumed. */
-  private String advance(boolean mayPause) {
+  private String advanceUpgrade(boolean mayPause) {
     UpgradeStatus status = cluster.call(AdminMethods.GET_UPGRADE, Empty.getDefaultInstance());
     if (status.getState() == UpgradeState.UPGRADE_STATE_PAUSED) {
       if (!mayPause) {

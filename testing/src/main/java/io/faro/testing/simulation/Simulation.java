@@ -67,7 +67,7 @@ public final class Simulation {
     SimulatedServer server = simulation.cluster.getServers().get(0);
     server.losePowerAtStep(crashStep);
     Kind kind = new Kind("power-loss-at-step", Impact.OUTAGE, simulation::runRestartCycle);
-    return simulation.run(load -> simulation.inject(load, kind, server));
+    return simulation.run(load -> simulation.injectFault(load, kind, server));
   }
 
   private Result run(Consumer<SimulatedLoad> script) {
@@ -110,7 +110,7 @@ public final class Simulation {
     for (int count = 1 + cluster.random.nextInt(MAX_FAULTS); count > 0; count--) {
       scheduler.runFor(Duration.ofSeconds(1).plus(cluster.drawDuration(20)));
       Kind kind = cluster.draw(selectedKinds);
-      inject(load, kind, cluster.draw(cluster.getServers()));
+      injectFault(load, kind, cluster.draw(cluster.getServers()));
       if (kind.name().equals("flipped-bits")) {
         // Nothing finds a corrupt block before it is read, so a further fault would be a second.
         return;
@@ -118,7 +118,7 @@ public final class Simulation {
     }
   }
 
-  private void inject(SimulatedLoad load, Kind kind, SimulatedServer target) {
+  private void injectFault(SimulatedLoad load, Kind kind, SimulatedServer target) {
     SimulationLog.setSource(scheduler.getNanoTime(), "operator");
     LOG.info("FAULT: {} of {}", kind.name(), target.getName());
     long startMillis = load.getTimeMillis();

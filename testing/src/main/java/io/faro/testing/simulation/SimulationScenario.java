@@ -76,17 +76,17 @@ public final class SimulationScenario extends Scenario {
               + runSeed
               + (serverCount == 0 ? "" : " --servers " + serverCount)
               + (kindNames.isEmpty() ? "" : " --faults " + String.join(",", kindNames));
-      record(options, Simulation.runFaults(runSeed, serverCount, kindNames));
+      recordResult(options, Simulation.runFaults(runSeed, serverCount, kindNames));
     }
   }
 
   private Simulation.Result runCrashAtStep(long runSeed, long step) {
     Simulation.Result result = Simulation.runCrashAtStep(runSeed, step);
-    record("--seed " + runSeed + " --crash-step " + step, result);
+    recordResult("--seed " + runSeed + " --crash-step " + step, result);
     return result;
   }
 
-  private void record(String options, Simulation.Result result) {
+  private void recordResult(String options, Simulation.Result result) {
     runCount.increment();
     eventCount.add(result.eventCount());
     for (Event event : result.history()) {

@@ -56,7 +56,7 @@ public final class SparkDriver implements AutoCloseable {
             .redirectOutput(logFile.toFile())
             .start();
     requests = new ObjectOutputStream(process.getOutputStream());
-    send(setup.createProperties(workingDirectory));
+    sendMessage(setup.createProperties(workingDirectory));
     Thread receiver = new Thread(() -> receiveResponses(listener), "spark-driver-responses");
     receiver.setDaemon(true);
     receiver.start();
@@ -74,7 +74,7 @@ public final class SparkDriver implements AutoCloseable {
     CompletableFuture<Serializable> result = new CompletableFuture<>();
     pendingResults.put(id, result);
     try {
-      send(new Request(id, "io.faro.jobs." + jobName, argument));
+      sendMessage(new Request(id, "io.faro.jobs." + jobName, argument));
     } catch (IOException e) {
       result.completeExceptionally(new IOException("cannot submit a job; see " + logFile, e));
     }
@@ -95,7 +95,7 @@ public final class SparkDriver implements AutoCloseable {
     return Stream.concat(Stream.of(process.toHandle()), process.descendants()).toList();
   }
 
-  private synchronized void send(Serializable message) throws IOException {
+  private synchronized void sendMessage(Serializable message) throws IOException {
     requests.writeObject(message);
     requests.reset();
     requests.flush();

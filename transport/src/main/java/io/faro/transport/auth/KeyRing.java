@@ -101,12 +101,12 @@ public final class KeyRing {
 
   /** Returns the credential of {@code principal} under the issuing key. */
   public Credential issue(Principal principal) {
-    return derive(principal, keysById.keySet().iterator().next());
+    return deriveCredential(principal, keysById.keySet().iterator().next());
   }
 
   /** Returns the credential of {@code principal} under {@code keyId}; null for an unknown key. */
   public @Nullable Credential find(Principal principal, String keyId) {
-    return hasKey(keyId) ? derive(principal, keyId) : null;
+    return hasKey(keyId) ? deriveCredential(principal, keyId) : null;
   }
 
   public boolean hasKey(String keyId) {
@@ -119,7 +119,7 @@ public final class KeyRing {
     return expected != null && expected.hasSameSecret(credential);
   }
 
-  private Credential derive(Principal principal, String keyId) {
+  private Credential deriveCredential(Principal principal, String keyId) {
     String label = "credential/" + principal.role().name() + "/" + principal.applicationId();
     return new Credential(principal, keyId, Credential.computeHmac(getKey(keyId), label));
   }

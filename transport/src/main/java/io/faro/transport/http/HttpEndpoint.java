@@ -74,9 +74,9 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> 
     if (message instanceof HttpRequest request && !requestReceived) {
       requestReceived = true;
       CompletableFuture.completedFuture(request)
-          .thenCompose(this::route)
+          .thenCompose(this::routeRequest)
           .exceptionally(e -> Response.ofText(503, RpcException.from(e).getMessage() + "\n"))
-          .thenAccept(response -> send(context.channel(), response));
+          .thenAccept(response -> sendResponse(context.channel(), response));
     }
   }
 
@@ -85,21 +85,22 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> 
     context.close();
   }
 
-  private CompletableFuture<Response> route(HttpRequest request) {
+  private CompletableFuture<Response> routeRequest(HttpRequest request) {
     if (request.decoderResult().isFailure()) {
-      return refuse(400, "malformed or oversized request");
+      return newErrorResponse(400, "malformed or oversized request");
     }
     String path = new QueryStringDecoder(request.uri()).rawPath();
     HttpRoute route = routes.stream().filter(r -> r.path().equals(path)).findFirst().orElse(null);
     if (route == null) {
-      return refuse(404, "the paths are " + routes.stream().map(HttpRoute::path).toList());
+      return newErrorResponse(
+          404, "the paths are " + routes.stream().map(HttpRoute::path).toList());
     }
     if (route.authenticated()
         && !isAuthorized(request.headers().get(HttpHeaderNames.AUTHORIZATION, ""))) {
-      return refuse(401, "a monitor or admin credential is required");
+      return newErrorResponse(401, "a monitor or admin credential is required");
     }
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
-      return refuse(405, "only GET and HEAD are supported");
+      return newErrorResponse(405, "only GET and HEAD are supported");
     }
     return route.handler().get();
   }
@@ -119,11 +120,11 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> 
     }
   }
 
-  private static CompletableFuture<Response> refuse(int status, String message) {
+  private static CompletableFuture<Response> newErrorResponse(int status, String message) {
     return CompletableFuture.completedFuture(Response.ofText(status, message + "\n"));
   }
 
-  private static void send(Channel channel, Response response) {
+  private static void sendResponse(Channel channel, Response response) {
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1,

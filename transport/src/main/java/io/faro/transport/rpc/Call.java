@@ -12,7 +12,7 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
   private final Session session;
   private final int requestId;
   private final Q request;
-  private final AtomicBoolean answered = new AtomicBoolean();
+  private final AtomicBoolean responded = new AtomicBoolean();
 
   Call(Session session, int requestId, Q request) {
     this.session = session;
@@ -46,12 +46,12 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
    * normally once the payload is released, whether or not it was sent.
    */
   public CompletableFuture<Void> respond(R response, ByteBuf payload) {
-    return answer(Frame.RESPONSE, response, payload);
+    return sendResponse(Frame.RESPONSE, response, payload);
   }
 
   /** Answers with the error that {@link RpcException#from} gives for {@code failure}. */
   public void fail(Throwable failure) {
-    answer(Frame.ERROR, session.toError(failure), Unpooled.EMPTY_BUFFER);
+    sendResponse(Frame.ERROR, session.toError(failure), Unpooled.EMPTY_BUFFER);
   }
 
   /** Answers with the outcome of {@code result}. */
@@ -66,12 +66,12 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
         });
   }
 
-  private CompletableFuture<Void> answer(int kind, MessageLite message, ByteBuf payload) {
-    if (!answered.compareAndSet(false, true)) {
+  private CompletableFuture<Void> sendResponse(int kind, MessageLite message, ByteBuf payload) {
+    if (!responded.compareAndSet(false, true)) {
       payload.release();
       return CompletableFuture.completedFuture(null);
     }
-    return session.sendAnswer(
+    return session.sendResponse(
         new Frame(kind, 0, requestId, message.toByteArray(), payload.readableBytes()), payload);
   }
 }

@@ -108,7 +108,7 @@ public final class RpcConnection {
     PendingCall<R> call = new PendingCall<>(method, timeout, platform.getNanoTime());
     byte[] header = request.toByteArray();
     if (isOpen()) {
-      stream.getLoop().execute(() -> send(call, header, payload));
+      stream.getLoop().execute(() -> sendRequest(call, header, payload));
     } else {
       payload.release();
       call.result.completeExceptionally(closed.join());
@@ -133,7 +133,7 @@ public final class RpcConnection {
             });
   }
 
-  private void send(PendingCall<?> call, byte[] header, ByteBuf payload) {
+  private void sendRequest(PendingCall<?> call, byte[] header, ByteBuf payload) {
     if (!isOpen()) {
       payload.release();
       call.result.completeExceptionally(closed.join());
@@ -147,7 +147,7 @@ public final class RpcConnection {
         payload);
   }
 
-  private void answerChallenge(Challenge challenge) {
+  private void respondToChallenge(Challenge challenge) {
     ByteString nonce = FramedConnection.newNonce(platform);
     byte[][] nonces = {challenge.getNonce().toByteArray(), nonce.toByteArray()};
     expectedProof = credential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
@@ -169,7 +169,7 @@ public final class RpcConnection {
     } else if (frame.kind() != Frame.HANDSHAKE) {
       throw new ProtocolException("frame kind " + frame.kind() + " before authentication");
     } else if (expectedProof == null) {
-      answerChallenge(Challenge.parseFrom(frame.header()));
+      respondToChallenge(Challenge.parseFrom(frame.header()));
     } else {
       welcome = Welcome.parseFrom(frame.header());
       if (!MessageDigest.isEqual(expectedProof, welcome.getProof().toByteArray())) {
@@ -181,15 +181,15 @@ public final class RpcConnection {
   }
 
   private void failHandshake(ErrorCode code, String message) {
-    opened.completeExceptionally(new RpcException(code, describe(message)));
+    opened.completeExceptionally(new RpcException(code, describeProblem(message)));
     connection.close(message);
   }
 
-  private String describe(String problem) {
+  private String describeProblem(String problem) {
     return "connection to " + stream.getRemoteAddress() + ": " + problem;
   }
 
-  private @Nullable PayloadReceiver onAnswer(Frame frame) throws IOException {
+  private @Nullable PayloadReceiver onResponse(Frame frame) throws IOException {
     PendingCall<?> call = pendingCalls.get(frame.requestId());
     if (call == null) {
       return null;
@@ -253,7 +253,7 @@ public final class RpcConnection {
       } else if (frame.kind() == Frame.NOTIFICATION) {
         listener.onNotification(frame.methodId(), frame.header());
       } else if (frame.kind() == Frame.RESPONSE || frame.kind() == Frame.ERROR) {
-        return onAnswer(frame);
+        return onResponse(frame);
       } else {
         throw new ProtocolException("unexpected frame kind " + frame.kind());
       }
@@ -278,7 +278,7 @@ public final class RpcConnection {
         if (call != null) {
           String problem = call.method.name() + " took over " + call.timeout.toMillis() + " ms";
           call.result.completeExceptionally(
-              new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, describe(problem)));
+              new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, describeProblem(problem)));
         }
       }
     }
@@ -286,7 +286,7 @@ public final class RpcConnection {
     @Override
     public void onClosed(String reason) {
       RpcException cause =
-          new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, describe(reason));
+          new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, describeProblem(reason));
       closed.complete(cause);
       opened.completeExceptionally(cause);
       List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());

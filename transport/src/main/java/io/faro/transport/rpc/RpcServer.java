@@ -49,7 +49,7 @@ public final class RpcServer implements AutoCloseable {
 
   /** Starts listening, and returns the bound address. */
   public Address listen(Address address) throws IOException {
-    listener = network.listen(address, this::accept);
+    listener = network.listen(address, this::acceptStream);
     expiryTimer =
         platform
             .newEventLoop("session-expiry")
@@ -62,7 +62,7 @@ public final class RpcServer implements AutoCloseable {
     boolean changed = serverId != identity.getServerId();
     identity = Welcome.newBuilder().setServerId(serverId).setIncarnation(incarnation).build();
     if (changed) {
-      sessionsById.values().forEach(Session::closeWhenAnswered);
+      sessionsById.values().forEach(Session::closeAfterResponses);
     }
   }
 
@@ -85,7 +85,7 @@ public final class RpcServer implements AutoCloseable {
    */
   public CompletableFuture<Void> stopGracefully() {
     stopListening();
-    sessionsById.values().forEach(Session::closeWhenAnswered);
+    sessionsById.values().forEach(Session::closeAfterResponses);
     return Futures.allOf(sessionsById.values().stream().map(Session::getCloseFuture).toList());
   }
 
@@ -120,7 +120,7 @@ public final class RpcServer implements AutoCloseable {
     refusedCredentialCount.incrementAndGet();
   }
 
-  private StreamHandler accept(ByteStream stream) {
+  private StreamHandler acceptStream(ByteStream stream) {
     Session session = new Session(this, lastSessionId.incrementAndGet(), stream);
     sessionsById.put(session.getId(), session);
     session.getCloseFuture().thenRun(() -> sessionsById.remove(session.getId()));

@@ -26,7 +26,7 @@ public final class RpcService {
   /** Serves a method whose requests have no payload. */
   public <Q extends MessageLite, R extends MessageLite> RpcService handle(
       Method<Q, R> method, Consumer<Call<Q, R>> handler) {
-    return add(
+    return addBinding(
         new Binding<>(
             method,
             (call, payloadLength) -> {
@@ -41,7 +41,7 @@ public final class RpcService {
   /** Serves a method whose requests have a payload. */
   public <Q extends MessageLite, R extends MessageLite> RpcService handleWithPayload(
       Method<Q, R> method, PayloadHandler<Q, R> handler) {
-    return add(new Binding<>(method, handler::admit));
+    return addBinding(new Binding<>(method, handler::admit));
   }
 
   /** Returns the number of authorized requests received, by method name. */
@@ -62,7 +62,7 @@ public final class RpcService {
     return binding.dispatch(session, frame);
   }
 
-  private RpcService add(Binding<?, ?> binding) {
+  private RpcService addBinding(Binding<?, ?> binding) {
     if (bindingsById.putIfAbsent(binding.method.id(), binding) != null) {
       throw new IllegalArgumentException("method id " + binding.method.id() + " is bound twice");
     }

@@ -45,7 +45,7 @@ public final class Session {
   private volatile long lastUseNanos;
   private EventLoop.@Nullable Timer handshakeTimer;
   private int pendingCallCount;
-  private boolean closeWhenAnswered;
+  private boolean closeAfterResponses;
 
   Session(RpcServer server, long id, ByteStream stream) {
     this.server = server;
@@ -97,13 +97,13 @@ public final class Session {
   }
 
   /** Closes the connection as soon as it has no unanswered request. */
-  void closeWhenAnswered() {
+  void closeAfterResponses() {
     stream
         .getLoop()
         .execute(
             () -> {
-              closeWhenAnswered = true;
-              closeIfAnswered();
+              closeAfterResponses = true;
+              closeIfNoPendingCalls();
             });
   }
 
@@ -113,7 +113,7 @@ public final class Session {
     if (currentCredential != null && !server.getKeyRing().hasKey(currentCredential.getKeyId())) {
       close();
     } else if (nowNanos - lastUseNanos > IDLE_TIMEOUT.toNanos()) {
-      closeWhenAnswered();
+      closeAfterResponses();
     }
   }
 
@@ -125,7 +125,7 @@ public final class Session {
     return connection;
   }
 
-  CompletableFuture<Void> sendAnswer(Frame frame, ByteBuf payload) {
+  CompletableFuture<Void> sendResponse(Frame frame, ByteBuf payload) {
     CompletableFuture<Void> released = new CompletableFuture<>();
     stream
         .getLoop()
@@ -137,7 +137,7 @@ public final class Session {
                         () -> {
                           pendingCallCount--;
                           released.complete(null);
-                          closeIfAnswered();
+                          closeIfNoPendingCalls();
                         }));
     return released;
   }
@@ -150,13 +150,13 @@ public final class Session {
     return exception.getError();
   }
 
-  private void closeIfAnswered() {
-    if (closeWhenAnswered && pendingCallCount == 0) {
+  private void closeIfNoPendingCalls() {
+    if (closeAfterResponses && pendingCallCount == 0) {
       connection.close("closed after the last answer");
     }
   }
 
-  private void authenticate(Hello hello) {
+  private void authenticatePeer(Hello hello) {
     byte[][] nonces = {challengeNonce.toByteArray(), hello.getNonce().toByteArray()};
     Credential claimedCredential =
         Arrays.stream(Role.values())
@@ -216,7 +216,7 @@ public final class Session {
     @Override
     public @Nullable PayloadReceiver onFrame(Frame frame) throws IOException {
       if (credential == null && frame.kind() == Frame.HANDSHAKE) {
-        authenticate(Hello.parseFrom(frame.header()));
+        authenticatePeer(Hello.parseFrom(frame.header()));
         return null;
       }
       if (credential == null || frame.kind() != Frame.REQUEST) {

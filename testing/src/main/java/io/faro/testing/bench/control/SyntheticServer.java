@@ -39,7 +39,7 @@ final class SyntheticServer {
             .setName(name)
             .setAddress(address.toString())
             .setVersion(Version.CURRENT);
-    this.client = connect();
+    this.client = connectToCoordinators();
     ServerLoad.Builder serverLoad =
         heartbeat.getLoadBuilder().setBufferCapacityBytes(100L << 30).setDirtyBytes(5L << 30);
     for (int disk = 0; disk < DISK_COUNT; disk++) {
@@ -53,18 +53,18 @@ final class SyntheticServer {
   }
 
   void start() {
-    register();
+    registerServer();
     loop.scheduleRepeating(HEARTBEAT_INTERVAL, this::sendHeartbeat);
   }
 
-  private CoordinatorClient connect() {
+  private CoordinatorClient connectToCoordinators() {
     return load.newClient(
         loop,
         Principal.of(Role.CLUSTER),
         Methods.HEARTBEAT_REQUESTED.newListener(empty -> loop.execute(this::sendHeartbeat)));
   }
 
-  private void register() {
+  private void registerServer() {
     registration
         .setRecoveredIncarnation(registration.getIncarnation())
         .setIncarnation(registration.getIncarnation() + 1);
@@ -109,8 +109,8 @@ final class SyntheticServer {
           .thenRun(
               () -> {
                 client.close();
-                client = connect();
-                loop.schedule(RESTART_TIME, this::register);
+                client = connectToCoordinators();
+                loop.schedule(RESTART_TIME, this::registerServer);
               });
       return;
     }

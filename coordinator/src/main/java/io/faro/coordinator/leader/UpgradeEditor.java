@@ -11,14 +11,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One edit of the upgrade record, by one pass of the controller. */
-final class UpgradeDraft {
-  private static final Logger LOG = LoggerFactory.getLogger(UpgradeDraft.class);
+final class UpgradeEditor {
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeEditor.class);
 
   private final UpgradeRecord original;
   private final UpgradeStatus.Builder status;
   private String waitingReason = "";
 
-  UpgradeDraft(UpgradeRecord original) {
+  UpgradeEditor(UpgradeRecord original) {
     this.original = original;
     this.status = original.getStatus().toBuilder();
   }
@@ -47,21 +47,22 @@ final class UpgradeDraft {
         .toList();
   }
 
-  /** Applies {@code verdict} to a restarting step. A failure pauses the upgrade. */
-  void applyVerdict(UpgradeStep.Builder step, Verdict verdict, boolean timedOut) {
+  /** Applies {@code result} to a restarting step. A failure pauses the upgrade. */
+  void applyVerificationResult(
+      UpgradeStep.Builder step, VerificationResult result, boolean timedOut) {
     String subject =
         (step.getServerId() == 0 ? "coordinator '" : "server '") + step.getName() + "' ";
-    if (verdict.outcome() == Verdict.Outcome.PASSED) {
+    if (result.outcome() == VerificationResult.Outcome.PASSED) {
       step.setState(StepState.STEP_STATE_DONE);
-    } else if (verdict.outcome() == Verdict.Outcome.FAILED || timedOut) {
+    } else if (result.outcome() == VerificationResult.Outcome.FAILED || timedOut) {
       String suffix =
-          verdict.outcome() == Verdict.Outcome.FAILED
+          result.outcome() == VerificationResult.Outcome.FAILED
               ? ""
               : " after " + getRestartTimeoutMillis() / 1_000 + " s";
-      step.setState(StepState.STEP_STATE_FAILED).setDetail(verdict.reason() + suffix);
+      step.setState(StepState.STEP_STATE_FAILED).setDetail(result.reason() + suffix);
       pauseForFailure(subject + step.getDetail());
     } else {
-      setWaitingReason(subject + verdict.reason());
+      setWaitingReason(subject + result.reason());
     }
   }
 

@@ -5,8 +5,8 @@ package io.faro.coordinator.leader;
  *
  * @param reason what the check waits for, or why it failed
  */
-record Verdict(Outcome outcome, String reason) {
-  static final Verdict PASSED = new Verdict(Outcome.PASSED, "");
+record VerificationResult(Outcome outcome, String reason) {
+  static final VerificationResult PASSED = new VerificationResult(Outcome.PASSED, "");
 
   enum Outcome {
     PENDING,
@@ -14,16 +14,16 @@ record Verdict(Outcome outcome, String reason) {
     FAILED
   }
 
-  static Verdict ofPending(String reason) {
-    return new Verdict(Outcome.PENDING, reason);
+  static VerificationResult ofPending(String reason) {
+    return new VerificationResult(Outcome.PENDING, reason);
   }
 
-  static Verdict ofFailure(String reason) {
-    return new Verdict(Outcome.FAILED, reason);
+  static VerificationResult ofFailure(String reason) {
+    return new VerificationResult(Outcome.FAILED, reason);
   }
 
   /** Returns {@link #PASSED} if no version is expected or {@code actualVersion} is it. */
-  static Verdict checkVersion(String actualVersion, String expectedVersion) {
+  static VerificationResult checkVersion(String actualVersion, String expectedVersion) {
     return expectedVersion.isEmpty() || expectedVersion.equals(actualVersion)
         ? PASSED
         : ofFailure("returned with version " + actualVersion + " instead of " + expectedVersion);

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The blocks of one index page that still lack copies, and the domains that have them. */
-final class CopyLedger {
+final class CopyTracker {
   private record BlockId(long attemptId, int partition, int sequence) {
     static BlockId of(BlockIndex entries, int index) {
       return new BlockId(
@@ -26,7 +26,7 @@ final class CopyLedger {
   private final Map<BlockId, Holders> holdersByBlock = new LinkedHashMap<>();
 
   /** Tracks the blocks of {@code page} that may belong to {@code placement}. */
-  CopyLedger(BlockIndex page, GroupPlacement placement, int copyCount) {
+  CopyTracker(BlockIndex page, GroupPlacement placement, int copyCount) {
     this.page = page;
     this.copyCount = copyCount;
     for (int index = 0; index < page.size(); index++) {
