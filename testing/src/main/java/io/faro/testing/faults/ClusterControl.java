@@ -3,11 +3,11 @@ package io.faro.testing.faults;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.testing.harness.Polling;
+import io.faro.testing.harness.ServerHealth;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.MemberStatus;
-import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
@@ -101,7 +101,7 @@ final class ClusterControl {
         status ->
             cluster.getServers().stream().allMatch(LocalNode::isReady)
                 && status.getLocksCount() == 0
-                && status.getServersList().stream().allMatch(ClusterControl::isHealthy)
+                && status.getServersList().stream().allMatch(ServerHealth::isHealthy)
                 && status.getCoordinatorsCount() == cluster.getCoordinators().size()
                 && status.getCoordinatorsList().stream().allMatch(ClusterControl::isVoting));
   }
@@ -116,7 +116,7 @@ final class ClusterControl {
                     entry ->
                         entry.getName().equals(server.getName())
                             ? entry.getStatus() == MemberStatus.MEMBER_STATUS_DEAD
-                            : isHealthy(entry)));
+                            : ServerHealth.isHealthy(entry)));
   }
 
   private void waitUntilStable(String description, Predicate<ClusterStatus> condition)
@@ -143,13 +143,6 @@ final class ClusterControl {
     } catch (TimeoutException e) {
       throw new TimeoutException(e.getMessage() + "; last status: " + lastFailure.get());
     }
-  }
-
-  private static boolean isHealthy(ServerStatus server) {
-    return server.getLive()
-        && server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
-        && server.getPhase() == ServerPhase.SERVER_PHASE_SERVING
-        && server.getUnderReplicatedBytes() == 0;
   }
 
   private static boolean isVoting(CoordinatorStatus coordinator) {

@@ -2,11 +2,11 @@ package io.faro.testing.faults;
 
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
+import io.faro.testing.harness.ForwardingNetwork;
 import io.faro.transport.net.ByteStream;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.StreamHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -20,16 +20,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link NetworkFault} to the connections of one process. Thread-safe. */
-final class FaultyNetwork implements Network {
+final class FaultyNetwork extends ForwardingNetwork {
   private static final double DAMAGE_PROBABILITY = 0.1;
 
-  private final Network delegate;
   private final Random random;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private volatile NetworkFault fault = NetworkFault.NONE;
 
   FaultyNetwork(Network delegate, long seed) {
-    this.delegate = delegate;
+    super(delegate);
     this.random = new Random(seed);
   }
 
@@ -49,16 +48,6 @@ final class FaultyNetwork implements Network {
   public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
       throws IOException {
     return delegate.listen(address, stream -> new Connection(stream, "").start(handlerFactory));
-  }
-
-  @Override
-  public ByteBufAllocator getAllocator() {
-    return delegate.getAllocator();
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 
   /** Returns a copy of {@code bytes}, in which one random bit is flipped. */

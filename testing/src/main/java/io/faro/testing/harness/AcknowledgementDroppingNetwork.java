@@ -5,8 +5,6 @@ import io.faro.transport.net.ByteStream;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.StreamHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -15,38 +13,21 @@ import org.jspecify.annotations.Nullable;
  * A client's network that discards arriving bytes and closes their connection. The server has then
  * applied the requests that the bytes answer, and the client cannot know it.
  */
-public final class AcknowledgementDroppingNetwork implements Network {
+public final class AcknowledgementDroppingNetwork extends ForwardingNetwork {
   /** The challenge and the welcome. */
   private static final int HANDSHAKE_READ_COUNT = 2;
 
-  private final Network delegate;
   private final BooleanSupplier dropDecision;
 
   /** {@code dropDecision} is asked at each arrival after the handshake, on any thread. */
   public AcknowledgementDroppingNetwork(Network delegate, BooleanSupplier dropDecision) {
-    this.delegate = delegate;
+    super(delegate);
     this.dropDecision = dropDecision;
   }
 
   @Override
   public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
     delegate.connect(address, stream -> new DroppingHandler(stream, handlerFactory.apply(stream)));
-  }
-
-  @Override
-  public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
-      throws IOException {
-    return delegate.listen(address, handlerFactory);
-  }
-
-  @Override
-  public ByteBufAllocator getAllocator() {
-    return delegate.getAllocator();
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 
   private final class DroppingHandler implements StreamHandler {

@@ -5,6 +5,7 @@ import io.faro.core.Address;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.runtime.EventLoop;
+import io.faro.testing.harness.ForwardingNetwork;
 import io.faro.testing.history.Event.Acknowledgement;
 import io.faro.testing.history.FrameSplitter.Frame;
 import io.faro.transport.Methods;
@@ -16,8 +17,6 @@ import io.faro.transport.proto.PushResponse;
 import io.faro.transport.proto.PushSlice;
 import io.faro.transport.proto.Welcome;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A client's network that records which servers acknowledged each pushed block, so that the check
  * of "saved" does not rely on the client's own accounting. Thread-safe.
  */
-public final class AcknowledgementTap implements Network {
+public final class AcknowledgementTap extends ForwardingNetwork {
   private record BlockId(int partition, int sequence) {}
 
   private record Holders(List<Integer> serverIds, boolean synced) {}
@@ -47,11 +46,10 @@ public final class AcknowledgementTap implements Network {
     boolean synced;
   }
 
-  private final Network delegate;
   private final Map<ShuffleKey, Map<Long, Map<BlockId, Block>>> blocks = new HashMap<>();
 
   public AcknowledgementTap(Network delegate) {
-    this.delegate = delegate;
+    super(delegate);
   }
 
   /** Returns the acknowledgements so far of every block that the attempt has pushed. */
@@ -80,22 +78,6 @@ public final class AcknowledgementTap implements Network {
   @Override
   public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
     delegate.connect(address, stream -> new Connection(stream).attachHandler(handlerFactory));
-  }
-
-  @Override
-  public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
-      throws IOException {
-    return delegate.listen(address, handlerFactory);
-  }
-
-  @Override
-  public ByteBufAllocator getAllocator() {
-    return delegate.getAllocator();
-  }
-
-  @Override
-  public void close() {
-    delegate.close();
   }
 
   private Map<BlockId, Block> getBlocks(ShuffleKey shuffle, long attemptId) {

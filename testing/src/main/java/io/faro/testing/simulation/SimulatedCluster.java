@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
 import io.faro.server.ServerSettings;
 import io.faro.storage.StorageSettings;
+import io.faro.testing.harness.ServerHealth;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.CoordinatorClient;
 import io.faro.transport.auth.KeyRing;
@@ -11,9 +12,6 @@ import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
-import io.faro.transport.proto.MemberStatus;
-import io.faro.transport.proto.ServerPhase;
-import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
@@ -130,17 +128,10 @@ final class SimulatedCluster {
       return "a server is not running or not registered";
     }
     return status.getServersList().stream()
-        .filter(server -> !isHealthy(server))
+        .filter(server -> !ServerHealth.isHealthy(server))
         .findFirst()
         .map(server -> "a server has the status " + server)
         .orElse("");
-  }
-
-  private static boolean isHealthy(ServerStatus server) {
-    return server.getLive()
-        && server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
-        && server.getPhase() == ServerPhase.SERVER_PHASE_SERVING
-        && server.getUnderReplicatedBytes() == 0;
   }
 
   /** Returns settings small enough that kilobytes of data flush, compact, split and congest. */
