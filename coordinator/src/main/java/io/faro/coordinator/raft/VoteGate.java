@@ -29,11 +29,11 @@ final class VoteGate {
   private volatile boolean caughtUp;
 
   /**
-   * Returns the floor that {@code answers} prove, if any. A peer that has watched this member
+   * Returns the floor that {@code responses} prove, if any. A peer that has watched this member
    * without a gap knows its last position. Otherwise the answers must overlap every majority that
    * included this member, and the floor is their highest position.
    *
-   * @param answers one from each other member that answered since this process started
+   * @param responses one from each other member that answered since this process started
    */
   static Optional<RaftPosition> computeFloor(
       int otherMemberCount, Collection<PeerState> responses) {
