@@ -1,8 +1,8 @@
 package io.faro.server;
 
-import io.faro.core.runtime.Futures;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.runtime.Futures;
 import io.faro.server.DrainController.State;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;

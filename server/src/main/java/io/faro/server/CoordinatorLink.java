@@ -67,7 +67,7 @@ final class CoordinatorLink {
 
   void start() {
     running = true;
-    send();
+    sendRequest();
   }
 
   /**
@@ -82,7 +82,7 @@ final class CoordinatorLink {
     if (inFlight) {
       resendAtOnce = true;
     } else {
-      send();
+      sendRequest();
     }
     return isReachable() ? exchange : CompletableFuture.completedFuture(null);
   }
@@ -98,13 +98,13 @@ final class CoordinatorLink {
     coordinator.close();
   }
 
-  private void send() {
+  private void sendRequest() {
     cancelTimer();
     inFlight = true;
     resendAtOnce = false;
     CompletableFuture<Void> exchange = nextExchange;
     nextExchange = new CompletableFuture<>();
-    (registered ? exchangeHeartbeat() : register())
+    (registered ? exchangeHeartbeat() : registerServer())
         .whenCompleteAsync(
             (result, failure) -> {
               finishExchange(failure);
@@ -113,7 +113,7 @@ final class CoordinatorLink {
             loop);
   }
 
-  private CompletableFuture<Void> register() {
+  private CompletableFuture<Void> registerServer() {
     return coordinator
         .call(Methods.REGISTER_SERVER, handler.newRegistration(), REGISTER_TIMEOUT)
         .thenCompose(handler::onRegistered)
@@ -151,9 +151,9 @@ final class CoordinatorLink {
     if (!running) {
       nextExchange.complete(null);
     } else if (resendAtOnce) {
-      send();
+      sendRequest();
     } else {
-      timer = loop.schedule(interval, this::send);
+      timer = loop.schedule(interval, this::sendRequest);
     }
   }
 

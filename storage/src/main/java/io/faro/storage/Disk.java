@@ -141,7 +141,7 @@ final class Disk {
     if (attached && !hung && !checking && (!failed || ++ticksSinceFailure % TICKS_PER_PROBE == 0)) {
       checking = true;
       (failed
-              ? probe().thenRun(() -> context.lock.run(this::recover))
+              ? probe().thenRun(() -> context.lock.run(this::markHealthy))
               : io.maintain(this::refreshSpace))
           .whenComplete((ignored, failure) -> context.lock.run(() -> checking = false));
     }
@@ -225,7 +225,7 @@ final class Disk {
         });
   }
 
-  private void recover() {
+  private void markHealthy() {
     LOG.info("Data directory {} passed its probe", directory);
     failed = false;
     markRunsReadable();

@@ -136,7 +136,7 @@ final class ReadOperation {
     }
     List<CompletableFuture<R>> results = new ArrayList<>();
     stored.forEach(
-        (disk, part) -> results.add(submit(disk, files -> work.apply(part, files), discard)));
+        (disk, part) -> results.add(submitRead(disk, files -> work.apply(part, files), discard)));
     if (!buffered.isEmpty()) {
       results.add(
           CompletableFuture.completedFuture(buffered)
@@ -155,7 +155,7 @@ final class ReadOperation {
         });
   }
 
-  private <R> CompletableFuture<R> submit(
+  private <R> CompletableFuture<R> submitRead(
       Disk disk, Function<SegmentFiles, R> work, Consumer<R> discard) {
     DiskIo.Task<R> task =
         disk.io.submit(

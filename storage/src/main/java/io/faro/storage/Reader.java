@@ -50,7 +50,7 @@ final class Reader {
     ReadOperation read = new ReadOperation(context, buffer, cache, failOnStall);
     List<Run> runs = new ArrayList<>();
     Snapshot snapshot =
-        pin(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
+        pinRuns(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
     long nextRunId = runs.size() < MAX_PAGE_RUNS ? 0 : runs.get(MAX_PAGE_RUNS - 1).id + 1;
     return read.search(
             snapshot.runs,
@@ -72,7 +72,7 @@ final class Reader {
     checkFetchSize(requests);
     Map<Long, int[]> requestsByRun = groupByRun(requests);
     ReadOperation read = new ReadOperation(context, buffer, cache, failOnStall);
-    Snapshot hinted = pin(read, key, shuffle -> findRuns(shuffle, requestsByRun));
+    Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
     boolean[] answered = new boolean[requests.size()];
     return findBlocks(
             read, hinted, requests, run -> requireNonNull(requestsByRun.get(run.id)), answered)
@@ -81,7 +81,8 @@ final class Reader {
         .whenComplete((result, failure) -> read.unpin());
   }
 
-  private Snapshot pin(ReadOperation read, ShuffleKey key, Function<Shuffle, List<Run>> chooser) {
+  private Snapshot pinRuns(
+      ReadOperation read, ShuffleKey key, Function<Shuffle, List<Run>> chooser) {
     return context.lock.call(
         () -> {
           Shuffle shuffle = catalog.findShuffle(key);
@@ -172,7 +173,7 @@ final class Reader {
     int minPartition = Arrays.stream(missing).map(requests::getPartition).min().orElseThrow();
     int maxPartition = Arrays.stream(missing).map(requests::getPartition).max().orElseThrow();
     Snapshot candidates =
-        pin(
+        pinRuns(
             read,
             key,
             shuffle ->

@@ -68,7 +68,7 @@ final class RunBuffer {
       throw new StorageException(
           "the push needs " + byteCount + " bytes of pages, and " + dirtyBytes + " are dirty");
     }
-    makeRoom(byteCount);
+    ensureCapacity(byteCount);
   }
 
   void open(Run run) {
@@ -131,7 +131,7 @@ final class RunBuffer {
     }
   }
 
-  private void makeRoom(long byteCount) {
+  private void ensureCapacity(long byteCount) {
     while (pool.getUsedBytes() + byteCount > capacityBytes && !cachedRuns.isEmpty()) {
       evict(cachedRuns.iterator().next());
     }
@@ -174,7 +174,7 @@ final class RunBuffer {
     int byteCount = locationsOffset + locations.limit() - indexOffset;
     context.lock.run(
         () -> {
-          makeRoom(pool.roundUp(byteCount));
+          ensureCapacity(pool.roundUp(byteCount));
           memory.bytes.extend(byteCount);
           memory.sorted = sorted;
           memory.locationsOffset = locationsOffset;
@@ -203,7 +203,7 @@ final class RunBuffer {
               if (getFreeBytes() - pageBytes < capacityBytes / 4) {
                 return false;
               }
-              makeRoom(pageBytes);
+              ensureCapacity(pageBytes);
               copy.extend(dataBytes);
               sortingBytes += pageBytes;
               return true;

@@ -51,7 +51,7 @@ final class SegmentWriter {
     } else {
       appendStored(run, source, files, onReadFailure);
     }
-    pad(RecordHeader.ALIGNMENT);
+    padToAlignment(RecordHeader.ALIGNMENT);
   }
 
   /** Gathers the blocks in index order. */
@@ -97,7 +97,7 @@ final class SegmentWriter {
     append(header.encode(segmentId, getOffset()), RecordHeader.BYTES);
   }
 
-  private void pad(int alignment) throws IOException {
+  private void padToAlignment(int alignment) throws IOException {
     append(ZEROS, -stagedBytes & (alignment - 1));
   }
 
@@ -122,7 +122,7 @@ final class SegmentWriter {
   }
 
   private void finishWrite() throws IOException {
-    pad(ALIGNMENT);
+    padToAlignment(ALIGNMENT);
     if (stagedBytes > 0) {
       writeStaged();
     }

@@ -31,10 +31,11 @@ final class Selection {
       rows = Arrays.copyOf(rows, 4 * row);
     }
     rows[row + ATTEMPT] = entry.getAttemptId();
-    rows[row + PARTITION_AND_SEQUENCE] = pack(entry.getPartition(), entry.getSequence());
+    rows[row + PARTITION_AND_SEQUENCE] = packIntegers(entry.getPartition(), entry.getSequence());
     rows[row + OFFSET_AND_LENGTH] =
-        pack(entry.getDataOffset(), entry.getBlockLength()) | (entry.isLast() ? LAST_FLAG : 0);
-    rows[row + ENTRY_AND_REQUEST] = pack(entry.getEntryIndex(), requestIndex);
+        packIntegers(entry.getDataOffset(), entry.getBlockLength())
+            | (entry.isLast() ? LAST_FLAG : 0);
+    rows[row + ENTRY_AND_REQUEST] = packIntegers(entry.getEntryIndex(), requestIndex);
   }
 
   int size() {
@@ -113,7 +114,7 @@ final class Selection {
         (rows[row + OFFSET_AND_LENGTH] & LAST_FLAG) != 0);
   }
 
-  private static long pack(int high, int low) {
+  private static long packIntegers(int high, int low) {
     return (long) high << Integer.SIZE | Integer.toUnsignedLong(low);
   }
 }

@@ -208,7 +208,7 @@ public final class LeasedApplication implements Application {
             () -> {
               if (stopReason == null) {
                 ending = true;
-                stop(new FaroException("application " + getApplicationId() + " has ended"));
+                stopRenewing(new FaroException("application " + getApplicationId() + " has ended"));
                 EndApplicationRequest request =
                     EndApplicationRequest.newBuilder()
                         .setClusterId(clusterId)
@@ -218,7 +218,7 @@ public final class LeasedApplication implements Application {
                     Methods.END_APPLICATION,
                     request,
                     (response, failure) ->
-                        finish(
+                        completePendingFutures(
                             failure == null || hasEnded(failure)
                                 ? null
                                 : describeFailure(
@@ -231,10 +231,10 @@ public final class LeasedApplication implements Application {
   /** Stops renewing, so that the lease expires. It must run on the client's loop. */
   public void abandon(FaroException reason) {
     if (stopReason == null) {
-      stop(reason);
+      stopRenewing(reason);
     }
     if (!ending) {
-      finish(reason);
+      completePendingFutures(reason);
     }
   }
 
@@ -289,10 +289,10 @@ public final class LeasedApplication implements Application {
             }
             scheduleRenewal(deletions.isEmpty() ? renewInterval : Duration.ZERO);
           } else if (hasEnded(failure)) {
-            stop(
+            stopRenewing(
                 describeFailure(
                     "application " + getApplicationId() + " was ended by the cluster", failure));
-            finish(null);
+            completePendingFutures(null);
           } else {
             LOG.warn(
                 "Cannot renew the lease of application {}; its shuffles keep running: {}",
@@ -347,14 +347,14 @@ public final class LeasedApplication implements Application {
     }
   }
 
-  private void stop(FaroException reason) {
+  private void stopRenewing(FaroException reason) {
     stopReason = reason;
     cancelRenewal();
     owner.onEnded(reason);
   }
 
   /** Completes the pending futures. The end of the application includes its pending deletions. */
-  private void finish(@Nullable FaroException failure) {
+  private void completePendingFutures(@Nullable FaroException failure) {
     coordinators.close();
     List<CompletableFuture<Void>> futures =
         Stream.concat(deletions.stream().map(Deletion::recorded), Stream.of(ended)).toList();

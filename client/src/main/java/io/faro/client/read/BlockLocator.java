@@ -64,7 +64,7 @@ final class BlockLocator {
   private final ShuffleHandle handle;
   private final BlockTable table;
   private final Listener listener;
-  private final Runnable serverObserver = this::advance;
+  private final Runnable serverObserver = this::advanceSearch;
   private final SearchHistory history;
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
@@ -104,22 +104,22 @@ final class BlockLocator {
     if (closed) {
       return;
     }
-    history.invalidateAnswers();
+    history.invalidateResponses();
     targets = null;
     passClusterMap = servers.getClusterMap();
     lastRepeatNanos = context.getNanos();
     if (tickTimer == null) {
       searchStartNanos = context.getNanos();
-      tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::advance);
+      tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::advanceSearch);
       servers.addObserver(serverObserver);
     }
-    advance();
+    advanceSearch();
   }
 
   /** Stops waiting for the hinted candidates before asking the others. */
   void searchAllServers() {
     searchesAllServers = true;
-    advance();
+    advanceSearch();
   }
 
   /** Records that a request to {@code serverId} failed, so that other servers are asked first. */
@@ -160,7 +160,7 @@ final class BlockLocator {
     stopSearch();
   }
 
-  private void advance() {
+  private void advanceSearch() {
     if (tickTimer == null || endingPass) {
       return;
     }
@@ -236,9 +236,9 @@ final class BlockLocator {
     lastRepeatNanos = nowNanos;
     if (table.hasCorruptLocations()) {
       table.clearCorruptLocations();
-      history.invalidateAnswers();
+      history.invalidateResponses();
     } else {
-      history.expireNearAnswers();
+      history.expireNearResponses();
     }
     return true;
   }
@@ -270,7 +270,7 @@ final class BlockLocator {
           history.finishRequest(link);
           if (tickTimer != null) {
             recordFailure(link.getServerId(), failure);
-            advance();
+            advanceSearch();
           }
         });
   }
@@ -320,12 +320,12 @@ final class BlockLocator {
               .build();
       requestPage(link, linkTargets, next, answerEpoch);
     } else if (page.nextCursor() == 0) {
-      linkTargets.forEach(target -> history.recordAnswer(target, link, answerEpoch));
+      linkTargets.forEach(target -> history.recordResponse(target, link, answerEpoch));
       if (answerEpoch == SearchHistory.NO_EPOCH && !table.isComplete()) {
         recordUnavailableDisk(link);
       }
     }
-    advance();
+    advanceSearch();
     listener.onLocated();
   }
 
@@ -348,7 +348,7 @@ final class BlockLocator {
         () -> {
           endingPass = false;
           if (closed || endedEpoch != history.getEpoch() || table.isComplete()) {
-            advance();
+            advanceSearch();
             return;
           }
           if (!listServerIds(passClusterMap).equals(listServerIds(servers.getClusterMap()))) {
@@ -358,8 +358,8 @@ final class BlockLocator {
             listener.onLost();
           } else {
             table.clearOmittedLocations();
-            history.expireAllAnswers();
-            advance();
+            history.expireAllResponses();
+            advanceSearch();
           }
         });
   }

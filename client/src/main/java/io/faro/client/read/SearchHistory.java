@@ -26,7 +26,7 @@ final class SearchHistory {
   static final int NO_EPOCH = -1;
 
   private final ClientContext context;
-  private final Map<GroupPlacement, Map<Integer, Integer>> answerEpochs = new HashMap<>();
+  private final Map<GroupPlacement, Map<Integer, Integer>> responseEpochs = new HashMap<>();
   private final Map<ServerLink, Long> requestStartNanos = new LinkedHashMap<>();
   private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
   private final Map<Integer, Long> firstFailureNanosByServerId = new HashMap<>();
@@ -48,27 +48,27 @@ final class SearchHistory {
     return lastFailureNanos;
   }
 
-  void invalidateAnswers() {
-    expireAllAnswers();
+  void invalidateResponses() {
+    expireAllResponses();
     minValidEpoch = epoch;
     lastFailureNanos = context.getNanos();
   }
 
-  void expireAllAnswers() {
+  void expireAllResponses() {
     minFreshDistantEpoch = ++epoch;
   }
 
   /** Makes the answers of the servers to which repair copies stale. */
-  void expireNearAnswers() {
+  void expireNearResponses() {
     epoch++;
   }
 
-  boolean hasAnswered(SearchTarget target, ServerLink link) {
-    return getAnswerEpoch(target, link) >= minValidEpoch;
+  boolean hasResponded(SearchTarget target, ServerLink link) {
+    return getResponseEpoch(target, link) >= minValidEpoch;
   }
 
-  boolean shouldAsk(SearchTarget target, ServerLink link, boolean isNear) {
-    return getAnswerEpoch(target, link) < (isNear ? epoch : minFreshDistantEpoch);
+  boolean shouldQuery(SearchTarget target, ServerLink link, boolean isNear) {
+    return getResponseEpoch(target, link) < (isNear ? epoch : minFreshDistantEpoch);
   }
 
   /** Returns whether a request to the server is pending or has just failed. */
@@ -96,8 +96,8 @@ final class SearchHistory {
     requestStartNanos.remove(link);
   }
 
-  void recordAnswer(SearchTarget target, ServerLink link, int requestEpoch) {
-    answerEpochs
+  void recordResponse(SearchTarget target, ServerLink link, int requestEpoch) {
+    responseEpochs
         .computeIfAbsent(target.placement, key -> new HashMap<>())
         .put(link.getServerId(), requestEpoch);
   }
@@ -114,8 +114,8 @@ final class SearchHistory {
     return failureNanos == null || !context.hasElapsed(failureNanos, FAILOVER_PERIOD);
   }
 
-  private int getAnswerEpoch(SearchTarget target, ServerLink link) {
-    return answerEpochs
+  private int getResponseEpoch(SearchTarget target, ServerLink link) {
+    return responseEpochs
         .getOrDefault(target.placement, Map.of())
         .getOrDefault(link.getServerId(), NO_EPOCH);
   }

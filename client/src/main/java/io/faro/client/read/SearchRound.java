@@ -60,7 +60,7 @@ final class SearchRound {
     boolean holderConnecting = false;
     for (int rank = 0; rank < hintedDepth && (best == null || computePenalty(best) > 0); rank++) {
       ServerLink link = candidates.getLink(swap && rank < 2 ? 1 - rank : rank);
-      if (!history.shouldAsk(target, link, true)) {
+      if (!history.shouldQuery(target, link, true)) {
         continue;
       }
       if (isAvailable(link)) {
@@ -90,7 +90,7 @@ final class SearchRound {
     int liveCount = 0;
     for (int index = startIndex; index < candidates.size() && liveCount < depth; index++) {
       ServerLink link = candidates.getLink(index);
-      if (history.shouldAsk(target, link, liveCount < REPAIR_DEPTH)) {
+      if (history.shouldQuery(target, link, liveCount < REPAIR_DEPTH)) {
         if (isAvailable(link)) {
           addRequest(link, target);
         } else if (link.isConnecting(CONNECT_WAIT)) {
@@ -118,7 +118,7 @@ final class SearchRound {
 
   /** Returns whether the search depends on {@code link}: an older answer of it still counts. */
   private boolean recordUnavailable(SearchTarget target, ServerLink link) {
-    if (history.hasAnswered(target, link)) {
+    if (history.hasResponded(target, link)) {
       return false;
     }
     unavailableServer = unavailableServer == null ? link : unavailableServer;
@@ -127,7 +127,7 @@ final class SearchRound {
 
   private boolean isAvailable(ServerLink link) {
     if (!link.isReadable()) {
-      link.requireEvidenceSince(history.getLastFailureNanos(), Duration.ZERO);
+      link.requireObservationSince(history.getLastFailureNanos(), Duration.ZERO);
       link.probeIfDue();
     }
     return link.isReadable() && !history.isSuspended(link);

@@ -57,7 +57,7 @@ public final class ServerLink {
   private long probeIntervalMillis = MIN_PROBE_INTERVAL_MILLIS;
   private long probeStartNanos;
   private long nextProbeNanos;
-  private long evidenceNanos;
+  private long lastObservationNanos;
   private long failureNanos;
   private long lastResponseNanos;
   private long slowReadNanos;
@@ -138,8 +138,8 @@ public final class ServerLink {
    * Probes a server that is not writable, unless the evidence for that is from {@code sinceNanos}
    * or later. Returns whether such a probe is running and started less than {@code maxAge} ago.
    */
-  public boolean requireEvidenceSince(long sinceNanos, Duration maxAge) {
-    if (isWritable() || (failed && evidenceNanos >= sinceNanos)) {
+  public boolean requireObservationSince(long sinceNanos, Duration maxAge) {
+    if (isWritable() || (failed && lastObservationNanos >= sinceNanos)) {
       return false;
     }
     probe();
@@ -280,7 +280,7 @@ public final class ServerLink {
       nextProbeNanos = 0;
     }
     if (!current.address().equals(member.address()) && getConnection() == null) {
-      disconnect();
+      closeConnection();
       failed = false;
     }
     member = current;
@@ -296,10 +296,10 @@ public final class ServerLink {
     closed = true;
     failed = true;
     lastProblem = "the connection was closed locally";
-    disconnect();
+    closeConnection();
   }
 
-  private void disconnect() {
+  private void closeConnection() {
     generation++;
     probing = false;
     if (connection != null) {
@@ -339,7 +339,7 @@ public final class ServerLink {
         },
         failure -> {
           if (probeGeneration == generation) {
-            disconnect();
+            closeConnection();
             failProbe(failure);
           }
         });
@@ -384,12 +384,12 @@ public final class ServerLink {
 
   private void recordFailure(String problem, long observationNanos) {
     lastProblem = problem;
-    evidenceNanos = Math.max(evidenceNanos, observationNanos);
+    lastObservationNanos = Math.max(lastObservationNanos, observationNanos);
     if (!failed) {
       LOG.info("Not pushing to {}", describeProblem());
       failed = true;
       failureNanos = context.getNanos();
-      evidenceNanos = failureNanos;
+      lastObservationNanos = failureNanos;
     }
     long delayMillis =
         context.platform().getRandom().nextLong(probeIntervalMillis / 2, probeIntervalMillis);

@@ -21,8 +21,8 @@ final class CopySelector {
   /** A presumably healthy server is waited for until the transport reports its silence. */
   private static final Duration SILENCE_WAIT = RpcConnection.SILENCE_TIMEOUT.multipliedBy(2);
 
-  private static final Duration MAX_PRIMARY_EVIDENCE_AGE = Duration.ofSeconds(6);
-  private static final Duration MAX_FALLBACK_EVIDENCE_AGE = Duration.ofSeconds(15);
+  private static final Duration MAX_PRIMARY_OBSERVATION_AGE = Duration.ofSeconds(6);
+  private static final Duration MAX_FALLBACK_OBSERVATION_AGE = Duration.ofSeconds(15);
 
   /**
    * The result of a selection.
@@ -65,7 +65,7 @@ final class CopySelector {
     long latestFailureNanos = findLatestPrimaryFailure();
     boolean probing = false;
     long primarySinceNanos =
-        Math.max(latestFailureNanos, nowNanos - MAX_PRIMARY_EVIDENCE_AGE.toNanos());
+        Math.max(latestFailureNanos, nowNanos - MAX_PRIMARY_OBSERVATION_AGE.toNanos());
     for (int index = 0; index < candidates.getPrimaryCount(); index++) {
       probing |= awaitsProbe(index, primarySinceNanos);
     }
@@ -73,7 +73,7 @@ final class CopySelector {
       return toSelection();
     }
     long fallbackSinceNanos =
-        Math.max(latestFailureNanos, nowNanos - MAX_FALLBACK_EVIDENCE_AGE.toNanos());
+        Math.max(latestFailureNanos, nowNanos - MAX_FALLBACK_OBSERVATION_AGE.toNanos());
     for (int index = candidates.getPrimaryCount();
         index < candidates.size() && !isFullyClaimed();
         index++) {
@@ -97,7 +97,8 @@ final class CopySelector {
   private boolean awaitsProbe(int index, long sinceNanos) {
     ServerLink link = candidates.getLink(index);
     return isDomainFree(link)
-        && (link.requireEvidenceSince(sinceNanos, PROBE_WAIT) || link.isConnecting(SILENCE_WAIT));
+        && (link.requireObservationSince(sinceNanos, PROBE_WAIT)
+            || link.isConnecting(SILENCE_WAIT));
   }
 
   /** At most one domain is available: asks a server of it for a disk acknowledgement. */

@@ -59,7 +59,7 @@ public final class Pusher implements PushQueue.Listener {
   }
 
   void submit(List<Slice> slices) {
-    context.loop().execute(() -> slices.forEach(this::start));
+    context.loop().execute(() -> slices.forEach(this::startSlice));
   }
 
   /** Stops pushing the slices of a failed attempt. */
@@ -72,7 +72,7 @@ public final class Pusher implements PushQueue.Listener {
                   unsavedSlices.stream()
                       .filter(slice -> slice.attempt == attempt)
                       .toList()
-                      .forEach(this::finish));
+                      .forEach(this::finishSlice));
     }
   }
 
@@ -92,7 +92,7 @@ public final class Pusher implements PushQueue.Listener {
         finishSaved(forwardedCopy.slice);
       }
     }
-    copies.forEach(copy -> advance(copy.slice));
+    copies.forEach(copy -> advanceSlice(copy.slice));
     for (HotGroup hotGroup : response.getHotGroupsList()) {
       raiseSplitLevel(copies.get(hotGroup.getSliceIndex()).slice.group, hotGroup.getSplitLevel());
     }
@@ -110,7 +110,7 @@ public final class Pusher implements PushQueue.Listener {
       return;
     }
     slice.markRedirected(copy.isQueued() ? context.getNanos() : copy.sendNanos);
-    advance(slice);
+    advanceSlice(slice);
   }
 
   private void recordAcknowledgement(Slice.Copy copy) {
@@ -123,7 +123,7 @@ public final class Pusher implements PushQueue.Listener {
             servers.getApplicationId(), slice.placement, copy.link.getServerId(), slice.byteCount);
   }
 
-  private void start(Slice slice) {
+  private void startSlice(Slice slice) {
     unsavedSlices.add(slice);
     if (tickTimer == null) {
       tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::onTick);
@@ -131,16 +131,16 @@ public final class Pusher implements PushQueue.Listener {
     }
     servers.updateClusterMap(slice.attempt.getHandle());
     slice.progressNanos = context.getNanos();
-    advance(slice);
+    advanceSlice(slice);
   }
 
   /** Finishes {@code slice} if it is saved, and otherwise queues the copies that it lacks. */
-  private void advance(Slice slice) {
+  private void advanceSlice(Slice slice) {
     if (slice.done) {
       return;
     }
     if (slice.attempt.hasFailed()) {
-      finish(slice);
+      finishSlice(slice);
       return;
     }
     blockedSlices.remove(slice);
@@ -197,9 +197,9 @@ public final class Pusher implements PushQueue.Listener {
     List<Slice.Copy> newCopies = selection.newCopies();
     if (context.settings().replication() == Replication.SERVER && newCopies.size() == 2) {
       newCopies.get(0).forwardedCopy = newCopies.get(1);
-      enqueue(newCopies.get(0));
+      enqueueCopy(newCopies.get(0));
     } else {
-      newCopies.forEach(this::enqueue);
+      newCopies.forEach(this::enqueueCopy);
     }
     if (selection.degraded()) {
       slice.markRedirected(context.getNanos());
@@ -222,7 +222,7 @@ public final class Pusher implements PushQueue.Listener {
     for (Slice.Copy copy : slice.copies) {
       if (!copy.acknowledged && getQueue(copy.link).isStalled()) {
         if (copy.forwardedCopy != null && slice.copies.size() == 1) {
-          enqueue(copy.forwardedCopy);
+          enqueueCopy(copy.forwardedCopy);
           copy.forwardedCopy = null;
         }
         CandidateList candidates = servers.getCandidates(slice.placement);
@@ -230,11 +230,11 @@ public final class Pusher implements PushQueue.Listener {
         if (spareIndex >= 0) {
           slice.hedged = true;
           if (copy.isQueued()) {
-            cancel(copy);
+            cancelCopy(copy);
           } else {
             slice.markRedirected(copy.sendNanos);
           }
-          enqueue(new Slice.Copy(slice, candidates, spareIndex, copy.sync));
+          enqueueCopy(new Slice.Copy(slice, candidates, spareIndex, copy.sync));
         }
         return;
       }
@@ -261,8 +261,8 @@ public final class Pusher implements PushQueue.Listener {
     }
     for (Slice slice : List.copyOf(unsavedSlices)) {
       if (slice.group.equals(group) && slice.copies.stream().allMatch(Slice.Copy::isQueued)) {
-        List.copyOf(slice.copies).forEach(this::cancel);
-        advance(slice);
+        List.copyOf(slice.copies).forEach(this::cancelCopy);
+        advanceSlice(slice);
       }
     }
   }
@@ -277,7 +277,7 @@ public final class Pusher implements PushQueue.Listener {
     Set<GroupPlacement> blockedGroups = new HashSet<>();
     for (Slice slice : List.copyOf(blockedSlices)) {
       if (!slice.copies.isEmpty() || !blockedGroups.contains(slice.placement)) {
-        advance(slice);
+        advanceSlice(slice);
         if (!slice.done && slice.copies.isEmpty()) {
           blockedGroups.add(slice.placement);
         }
@@ -332,12 +332,12 @@ public final class Pusher implements PushQueue.Listener {
     }
   }
 
-  private void enqueue(Slice.Copy copy) {
+  private void enqueueCopy(Slice.Copy copy) {
     copy.slice.copies.add(copy);
     getQueue(copy.link).add(copy);
   }
 
-  private void cancel(Slice.Copy copy) {
+  private void cancelCopy(Slice.Copy copy) {
     copy.slice.copies.remove(copy);
     getQueue(copy.link).remove(copy);
   }
@@ -345,7 +345,7 @@ public final class Pusher implements PushQueue.Listener {
   private void failAttempt(Slice slice, String problem) {
     if (!slice.done) {
       slice.attempt.fail(problem);
-      finish(slice);
+      finishSlice(slice);
       dropSlicesOf(slice.attempt);
     }
   }
@@ -361,11 +361,11 @@ public final class Pusher implements PushQueue.Listener {
       context.metrics().recordWriteRedirect(redirectNanos);
       context.listener().onWriteRedirected(Duration.ofNanos(redirectNanos));
     }
-    finish(slice);
+    finishSlice(slice);
   }
 
   /** Ends a slice exactly once. Unless it is saved, its attempt has already failed. */
-  private void finish(Slice slice) {
+  private void finishSlice(Slice slice) {
     if (slice.done) {
       return;
     }

@@ -1,12 +1,12 @@
 package io.faro.coordinator.leader;
 
-import io.faro.core.Limits;
 import io.faro.coordinator.CoordinatorSettings;
 import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.ClusterRecord;
 import io.faro.coordinator.proto.IdRange;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.core.Limits;
 import io.faro.transport.proto.ApplicationList;
 import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.ApplicationState;
@@ -66,7 +66,7 @@ final class Applications {
     this.writer = writer;
     this.state = writer.getState();
     this.membership = membership;
-    state.getApplications().forEach(this::track);
+    state.getApplications().forEach(this::trackApplication);
   }
 
   /** Returns the id of the application that {@code request} names, which it adds if needed. */
@@ -119,7 +119,7 @@ final class Applications {
     checkClusterId(request.getClusterId());
     ApplicationActivity application = findOrAdopt(request.getApplicationId());
     if (application != null) {
-      end(application, ApplicationState.APPLICATION_STATE_ENDED);
+      recordEnd(application, ApplicationState.APPLICATION_STATE_ENDED);
     }
     return Empty.getDefaultInstance();
   }
@@ -127,9 +127,9 @@ final class Applications {
   ApplicationStatus evictApplication(ApplicationRequest request) {
     ApplicationActivity application = resolveApplication(request.getApplication());
     if (application.isRunning()) {
-      end(application, ApplicationState.APPLICATION_STATE_EVICTED);
+      recordEnd(application, ApplicationState.APPLICATION_STATE_EVICTED);
     }
-    return describe(application);
+    return describeApplication(application);
   }
 
   /** Replaces the usage of one server, and adds what it must delete or refuse to the response. */
@@ -177,11 +177,11 @@ final class Applications {
     runningById.values().stream()
         .filter(application -> getLeaseRemainingMillis(application, nowMillis) < 0)
         .toList()
-        .forEach(application -> end(application, ApplicationState.APPLICATION_STATE_EXPIRED));
+        .forEach(application -> recordEnd(application, ApplicationState.APPLICATION_STATE_EXPIRED));
   }
 
   ApplicationStatus getApplication(ApplicationRequest request) {
-    return describe(resolveApplication(request.getApplication()));
+    return describeApplication(resolveApplication(request.getApplication()));
   }
 
   ApplicationList listApplications(ListApplicationsRequest request) {
@@ -194,7 +194,7 @@ final class Applications {
     int limit = request.getLimit() == 0 ? MAX_LISTED_APPLICATIONS : request.getLimit();
     return ApplicationList.newBuilder()
         .setTotalCount(listed.size())
-        .addAllApplications(listed.stream().limit(limit).map(this::describe).toList())
+        .addAllApplications(listed.stream().limit(limit).map(this::describeApplication).toList())
         .build();
   }
 
@@ -248,17 +248,17 @@ final class Applications {
             .setStartEpochMillis(clock.getEpochMillis())
             .build();
     writer.write(Change.newBuilder().setPutApplication(record));
-    return track(record);
+    return trackApplication(record);
   }
 
-  private ApplicationActivity track(ApplicationRecord record) {
+  private ApplicationActivity trackApplication(ApplicationRecord record) {
     ApplicationActivity application = new ApplicationActivity(record, clock.getMillis());
     runningById.put(application.getId(), application);
     runningByRequestId.put(application.getRegistration().getRequestId(), application);
     return application;
   }
 
-  private void end(ApplicationActivity application, ApplicationState endState) {
+  private void recordEnd(ApplicationActivity application, ApplicationState endState) {
     if (endState != ApplicationState.APPLICATION_STATE_ENDED) {
       LOG.info(
           "Application {} of user {} is {}",
@@ -337,7 +337,7 @@ final class Applications {
     return ended;
   }
 
-  private ApplicationStatus describe(ApplicationActivity application) {
+  private ApplicationStatus describeApplication(ApplicationActivity application) {
     return application
         .toStatus()
         .setOverQuota(application.getStoredBytes() > quotaBytes)

@@ -95,7 +95,7 @@ final class Leader {
     fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
     applications.tick(fleetLoad);
     groupAdministration.tick();
-    advance();
+    advanceControllers();
   }
 
   boolean isClosed() {
@@ -195,12 +195,12 @@ final class Leader {
           ADVANCE_DELAY,
           () -> {
             advanceScheduled = false;
-            advance();
+            advanceControllers();
           });
     }
   }
 
-  private void advance() {
+  private void advanceControllers() {
     if (!isClosed()) {
       locks.advance();
       upgradeController.advance();
