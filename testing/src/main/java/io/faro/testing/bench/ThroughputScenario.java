@@ -12,6 +12,7 @@ import io.faro.testing.load.JobRecord;
 import io.faro.testing.load.JobSpec;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ServerLoad;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,6 +97,13 @@ public final class ThroughputScenario extends Scenario {
   @Option(names = "--clients", description = "The number of clients that share the tasks.")
   private int clientCount = 4;
 
+  @Option(
+      names = "--before-run-command",
+      description =
+          "An untimed shell command that precedes each run, such as one that waits for the run of"
+              + " another benchmark to end.")
+  private @Nullable String beforeRunCommand;
+
   private int jobCount;
 
   @Override
@@ -112,6 +120,9 @@ public final class ThroughputScenario extends Scenario {
             engineOptions.openEngine(
                 service, new FaroEngine.Topology(1, clientCount, clientCount), taskSlotCount)) {
       for (int index = -shape.warmUpRunCount; index < measuredRunCount; index++) {
+        if (beforeRunCommand != null) {
+          runCommand(beforeRunCommand);
+        }
         Run run = measureRun(service, engine);
         report.addJobs(run.jobs());
         LOG.info(
@@ -129,6 +140,13 @@ public final class ThroughputScenario extends Scenario {
       }
     }
     reportRuns(runs, report);
+  }
+
+  private static void runCommand(String shellCommand) throws IOException, InterruptedException {
+    int exitCode = new ProcessBuilder("sh", "-c", shellCommand).inheritIO().start().waitFor();
+    if (exitCode != 0) {
+      throw new IOException("--before-run-command exited with " + exitCode);
+    }
   }
 
   private Run measureRun(ShuffleService service, Engine engine)
