@@ -14,8 +14,6 @@ public final class ChunkEncoder {
     void write(int partition, byte[] bytes, int length, boolean last) throws IOException;
   }
 
-  private static final int MAX_SKIP_FACTOR = 15;
-
   private final @Nullable Compressor compressor;
   private final @Nullable SerializerManager encryptor;
   private final Sink sink;
@@ -25,8 +23,6 @@ public final class ChunkEncoder {
   private final ByteArray chunk = new ByteArray();
   private final BitSet startedStreams = new BitSet();
   private int partition;
-  private int skipFactor;
-  private int bytesToSkip;
 
   public ChunkEncoder(ChunkFormat format, Sink sink) {
     this.compressor = format.getCompressor();
@@ -59,9 +55,12 @@ public final class ChunkEncoder {
     int flags = startedStreams.get(partition) ? 0 : ChunkFormat.STREAM_START;
     startedStreams.set(partition);
     ByteArray stored = plain;
-    if (tryCompress()) {
-      stored = compressed;
-      flags |= ChunkFormat.COMPRESSED;
+    if (compressor != null) {
+      compressor.compress(plain, compressed);
+      if (compressed.getLength() < plain.getLength()) {
+        stored = compressed;
+        flags |= ChunkFormat.COMPRESSED;
+      }
     }
     if (encryptor != null) {
       encrypted.setLength(0);
@@ -78,23 +77,6 @@ public final class ChunkEncoder {
     stored.writeTo(chunk);
     plain.setLength(0);
     sink.write(partition, chunk.getBytes(), chunk.getLength(), last);
-  }
-
-  /** After consecutive failures, it skips exponentially more bytes before it tries again. */
-  private boolean tryCompress() throws IOException {
-    int length = plain.getLength();
-    if (compressor == null) {
-      return false;
-    }
-    if (length <= bytesToSkip) {
-      bytesToSkip -= length;
-      return false;
-    }
-    compressor.compress(plain, compressed);
-    boolean shrank = compressed.getLength() < length;
-    bytesToSkip = shrank ? 0 : skipFactor * length;
-    skipFactor = shrank ? 0 : Math.min(2 * skipFactor + 1, MAX_SKIP_FACTOR);
-    return shrank;
   }
 
   private void writeVarint(int value) {
