@@ -45,3 +45,15 @@ The first frame format had one checksum over the prefix and the header. The `fau
 flaw: after a bit flip in the header length, the receiver waited for bytes that never came, swallowed
 keepalives as header bytes, and so never saw silence. Reads on that connection stalled for 20 to 31 s.
 The prefix now has its own checksum.
+
+## The silence timeout
+
+It was 2.5 s, half of the 5 s guarantee. Of 10,000 simulation seeds, three delayed a job by 5.0 to 5.5 s
+during one pause or power loss. Writers usually bypass a stalled server after 0.5 s, but not when the
+spare is congested, and each executor of a job detects the silence for itself. The timeout of an
+established connection is now 1.5 s; a handshake keeps 2.5 s. The cost is that a server that is starved
+of CPU for 1.5 s loses its busy connections, and their pushes are resent.
+
+The guess that this explained all three was wrong: it fixed one. The other two used `replication=server`,
+where the forwarding server held its acknowledgement during each new handshake with the silent peer. It
+now forwards only on open connections.

@@ -8,6 +8,7 @@ import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
 import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.ConnectionPool;
+import io.faro.transport.rpc.RpcConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
@@ -19,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Sends the second copy of the slices that name a peer, for writers that send each block once. It
- * makes one attempt without a credit; the writer sends whatever was not forwarded. Thread-safe. See
- * journal/replication-path.md.
+ * makes one attempt, on an open connection and without a credit; the writer sends whatever was not
+ * forwarded. Thread-safe. See journal/replication-path.md.
  */
 final class Forwarder {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -73,7 +74,10 @@ final class Forwarder {
   private CompletableFuture<PushResponse> sendBatch(int peerId, PushRequest original, Batch batch) {
     ByteBuf blocks = Unpooled.wrappedBuffer(batch.blocks.toArray(ByteBuf[]::new));
     Member peer = clusterMap.findMember(peerId);
-    if (peer == null) {
+    CompletableFuture<RpcConnection> opening =
+        peer == null ? null : peers.getConnection(peer.address());
+    // Waiting for a silent peer's handshake would delay the acknowledgement of every push.
+    if (opening == null || !opening.isDone()) {
       blocks.release();
       return NOTHING_FORWARDED;
     }
@@ -82,8 +86,7 @@ final class Forwarder {
     for (int index : batch.sliceIndexes) {
       request.addSlices(original.getSlices(index).toBuilder().clearForwardServerId());
     }
-    return peers
-        .getConnection(peer.address())
+    return opening
         .thenCompose(
             connection ->
                 connection.getServerId() != peerId

@@ -161,12 +161,18 @@ class RequestTest extends ClusterFixture {
     PushRequest.Builder request = client.newPush(REPLICATED_GROUP);
     request.getSlicesBuilder(0).setForwardServerId(2);
 
-    assertThat(client.push(request, client.newBlock(1)).getForwardedSliceIndexesList())
-        .containsExactly(0);
+    // The first push only opens the connection to the peer.
+    assertThat(client.push(request, client.newBlock(1)).getForwardedSliceIndexesList()).isEmpty();
+    waitUntil(
+        () ->
+            client
+                .push(request, client.newBlock(1))
+                .getForwardedSliceIndexesList()
+                .equals(List.of(0)));
     assertThat(cluster.connect(2).readAttempts()).containsExactly(1L);
     cluster.stop(2);
     assertThat(client.push(request, client.newBlock(2)).getForwardedSliceIndexesList()).isEmpty();
-    assertThat(client.readAttempts()).containsExactly(1L, 2L);
+    assertThat(client.readAttempts()).containsOnly(1L, 2L);
   }
 
   @Test

@@ -19,7 +19,7 @@ final class CopySelector {
   private static final Duration PROBE_WAIT = Duration.ofMillis(750);
 
   /** A presumably healthy server is waited for until the transport reports its silence. */
-  private static final Duration SILENCE_WAIT = RpcConnection.SILENCE_TIMEOUT.multipliedBy(2);
+  private static final Duration SILENCE_WAIT = RpcConnection.SILENCE_TIMEOUT.multipliedBy(3);
 
   private static final Duration MAX_PRIMARY_OBSERVATION_AGE = Duration.ofSeconds(6);
   private static final Duration MAX_FALLBACK_OBSERVATION_AGE = Duration.ofSeconds(15);

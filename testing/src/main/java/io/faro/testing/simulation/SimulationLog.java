@@ -25,6 +25,9 @@ final class SimulationLog extends UnsynchronizedAppenderBase<ILoggingEvent> {
     appender.start();
     root.detachAndStopAllAppenders();
     root.addAppender(appender);
+    root.getLoggerContext().getLoggerList().stream()
+        .filter(logger -> !logger.equals(root))
+        .forEach(logger -> logger.setLevel(null));
     root.setLevel(Level.OFF);
     setLevel(level);
   }

@@ -31,6 +31,8 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
   /** The protocol of one end. */
   interface Endpoint extends FrameDecoder.Listener {
+    Duration getSilenceTimeout();
+
     /** Returns whether a handshake or a request is in progress. */
     boolean isBusy();
 
@@ -44,7 +46,6 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   private final ByteStream stream;
   private final Endpoint endpoint;
   private final FrameDecoder decoder;
-  private final Duration silenceTimeout;
   private EventLoop.@Nullable Timer tickTimer;
   private boolean sentSinceTick;
   private boolean receivedAnyBytes;
@@ -52,11 +53,9 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   private int partialFrameTickCount;
   private boolean closed;
 
-  FramedConnection(
-      ByteStream stream, ByteBufAllocator allocator, Duration silenceTimeout, Endpoint endpoint) {
+  FramedConnection(ByteStream stream, ByteBufAllocator allocator, Endpoint endpoint) {
     this.stream = stream;
     this.endpoint = endpoint;
-    this.silenceTimeout = silenceTimeout;
     this.decoder = new FrameDecoder(allocator, this);
   }
 
@@ -138,6 +137,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   }
 
   private void onTick() {
+    Duration silenceTimeout = endpoint.getSilenceTimeout();
     if (!isBusy()) {
       stopTicking();
     } else if (TICK_INTERVAL.multipliedBy(++silentTickCount).compareTo(silenceTimeout) >= 0) {

@@ -32,8 +32,15 @@ import org.jspecify.annotations.Nullable;
  * before its pending calls fail.
  */
 public final class RpcConnection {
-  /** A listener that sends nothing for this long during a request is dead, paused or cut off. */
-  public static final Duration SILENCE_TIMEOUT = Duration.ofMillis(2500);
+  /**
+   * A listener that sends nothing for this long during a request is dead, paused or cut off. A live
+   * one sends a keepalive at least every 500 ms. Each client detects silence by itself, so three
+   * successive stages of a job may each wait this long, and must stay within the 5 s guarantee.
+   */
+  public static final Duration SILENCE_TIMEOUT = Duration.ofMillis(1500);
+
+  /** Longer, because a handshake has no keepalives and may resend a lost SYN after a second. */
+  private static final Duration HANDSHAKE_SILENCE_TIMEOUT = Duration.ofMillis(2500);
 
   private final Platform platform;
   private final ByteStream stream;
@@ -60,9 +67,7 @@ public final class RpcConnection {
     this.listener = listener;
     this.opened = opened;
     this.lastUseNanos = platform.getNanoTime();
-    this.connection =
-        new FramedConnection(
-            stream, client.network().getAllocator(), SILENCE_TIMEOUT, new Endpoint());
+    this.connection = new FramedConnection(stream, client.network().getAllocator(), new Endpoint());
   }
 
   StreamHandler start() {
@@ -258,6 +263,11 @@ public final class RpcConnection {
         throw new ProtocolException("unexpected frame kind " + frame.kind());
       }
       return null;
+    }
+
+    @Override
+    public Duration getSilenceTimeout() {
+      return opened.isDone() ? SILENCE_TIMEOUT : HANDSHAKE_SILENCE_TIMEOUT;
     }
 
     @Override

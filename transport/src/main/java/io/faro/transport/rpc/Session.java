@@ -53,8 +53,7 @@ public final class Session {
     this.stream = stream;
     this.challengeNonce = FramedConnection.newNonce(server.getPlatform());
     this.lastUseNanos = server.getPlatform().getNanoTime();
-    this.connection =
-        new FramedConnection(stream, server.getAllocator(), SILENCE_TIMEOUT, new Endpoint());
+    this.connection = new FramedConnection(stream, server.getAllocator(), new Endpoint());
   }
 
   /** Returns an id that is unique in this listener. */
@@ -223,6 +222,11 @@ public final class Session {
         throw new ProtocolException("unexpected frame kind " + frame.kind());
       }
       return onRequest(frame);
+    }
+
+    @Override
+    public Duration getSilenceTimeout() {
+      return SILENCE_TIMEOUT;
     }
 
     @Override
