@@ -92,6 +92,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
             .setIncarnation(state.incarnation)
             .setPhase(state.handlers.phase.get())
             .setKnownMapVersion(progress.clusterMap().getVersion())
+            .setAcceptsMapDelta(true)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setFailure(drain.getFailure())
@@ -108,7 +109,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     state.storeEvents.markReported(request.getLossCount());
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
-    ClusterMap map = ProtoConversions.decodeClusterMap(response.getMemberList());
+    ClusterMap map =
+        ProtoConversions.applyMapUpdate(state.getClusterMap(), response.getMemberList());
     if (map.getVersion() > state.getClusterMap().getVersion()) {
       state.setClusterMap(map);
     }

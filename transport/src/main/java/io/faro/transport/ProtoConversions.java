@@ -11,6 +11,8 @@ import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.MemberList;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.Placement;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /** Converts between core types and messages. Invalid input throws IllegalArgumentException. */
 public final class ProtoConversions {
@@ -75,10 +77,34 @@ public final class ProtoConversions {
 
   /** Decodes a {@code member_list} field. Empty input gives a map of version 0. */
   public static ClusterMap decodeClusterMap(ByteString memberList) {
+    return applyMapUpdate(ClusterMap.EMPTY, memberList);
+  }
+
+  /**
+   * Returns the map that a {@code member_list} field, which may be a delta, makes of {@code
+   * current}. That is {@code current} itself unless the field has a greater version.
+   */
+  public static ClusterMap applyMapUpdate(ClusterMap current, ByteString memberList) {
+    MemberList list = parseMemberList(memberList);
+    if (list.getVersion() <= current.getVersion()) {
+      return current;
+    }
+    if (list.getBaseVersion() > current.getVersion()) {
+      throw new IllegalArgumentException(
+          "a cluster map delta with base_version %d cannot update version %d"
+              .formatted(list.getBaseVersion(), current.getVersion()));
+    }
+    Map<Integer, Member> membersById = new LinkedHashMap<>();
+    if (list.getBaseVersion() != 0) {
+      current.getMembers().forEach(member -> membersById.put(member.serverId(), member));
+    }
+    list.getMembersList().forEach(entry -> membersById.put(entry.getServerId(), toMember(entry)));
+    return new ClusterMap(list.getVersion(), membersById.values());
+  }
+
+  private static MemberList parseMemberList(ByteString memberList) {
     try {
-      MemberList list = MemberList.parseFrom(memberList);
-      return new ClusterMap(
-          list.getVersion(), list.getMembersList().stream().map(e -> toMember(e)).toList());
+      return MemberList.parseFrom(memberList);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalArgumentException("malformed cluster map: " + e.getMessage(), e);
     }

@@ -271,6 +271,7 @@ public final class LeasedApplication implements Application {
             .setClusterId(clusterId)
             .setApplicationId(getApplicationId())
             .setKnownMapVersion(view.clusterMap().getVersion())
+            .setAcceptsMapDelta(true)
             .addAllDeletions(
                 deletions.stream().limit(MAX_DELETIONS_PER_RENEWAL).map(Deletion::message).toList())
             .build();
@@ -327,9 +328,12 @@ public final class LeasedApplication implements Application {
   private void applyLease(RenewLeaseResponse lease) {
     renewInterval =
         Duration.ofMillis(Math.max(MIN_RENEW_INTERVAL_MILLIS, lease.getRenewIntervalMillis()));
-    ClusterMap clusterMap = ProtoConversions.decodeClusterMap(lease.getMemberList());
+    ClusterMap clusterMap =
+        ProtoConversions.applyMapUpdate(view.clusterMap(), lease.getMemberList());
     if (clusterMap.getVersion() > view.clusterMap().getVersion()) {
-      view = new ClusterView(clusterMap, lease.getMemberList(), lease.getServerLoads());
+      view =
+          new ClusterView(
+              clusterMap, ProtoConversions.encodeClusterMap(clusterMap), lease.getServerLoads());
       owner.onClusterMap(clusterMap);
     } else {
       view = new ClusterView(view.clusterMap(), view.memberList(), lease.getServerLoads());

@@ -122,7 +122,8 @@ public final class CoordinatorService {
         Methods.GET_CLUSTER_MAP,
         (current, request) ->
             ClusterMapResponse.newBuilder()
-                .setMemberList(current.membership.getMapUpdate(request.getKnownVersion()))
+                .setMemberList(
+                    current.membership.mapEncoder.encodeUpdate(request.getKnownVersion(), false))
                 .build());
     addHandler(
         service,

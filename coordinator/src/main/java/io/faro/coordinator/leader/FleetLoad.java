@@ -19,8 +19,7 @@ import java.util.Set;
  * @param dirtyFraction the mean over the serving servers
  * @param usableDiskBytes stored plus free bytes; 0 while a server has yet to report its disks
  */
-record FleetLoad(
-    long mapVersion, ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
+record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
   private static final int NOT_SERVING = 255;
   private static final int FULL = 254;
 
@@ -63,7 +62,6 @@ record FleetLoad(
                   : computeLoad(membership.getActivity(server), maxPushRate));
     }
     return new FleetLoad(
-        state.getCluster().getMapVersion(),
         ByteString.copyFrom(loads),
         dirtyFractionSum / Math.max(1, servingServers.size()),
         allReported ? usableDiskBytes : 0);

@@ -32,7 +32,7 @@ final class Leader {
   static final Duration TICK_INTERVAL = Duration.ofMillis(250);
 
   /** Lets one pass of the controllers serve the events that arrive together. */
-  private static final Duration ADVANCE_DELAY = Duration.ofMillis(5);
+  private static final Duration ADVANCE_DELAY = Duration.ofMillis(20);
 
   private static final int LARGEST_APPLICATION_COUNT = 20;
 
@@ -120,7 +120,9 @@ final class Leader {
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
     return response
-        .setMemberList(membership.getMapUpdate(request.getKnownMapVersion()))
+        .setMemberList(
+            membership.mapEncoder.encodeUpdate(
+                request.getKnownMapVersion(), request.getAcceptsMapDelta()))
         .setFlushAhead(upgradeController.shouldFlushAhead(request.getServerId()))
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
@@ -134,14 +136,14 @@ final class Leader {
     return RegisterApplicationResponse.newBuilder()
         .setApplicationId(applicationId)
         .setToken(keyRing.issue(Principal.ofApplication(applicationId)).encode())
-        .setLease(describeLease(0))
+        .setLease(describeLease(RenewLeaseRequest.getDefaultInstance()))
         .setClusterId(state.getCluster().getClusterId())
         .build();
   }
 
   RenewLeaseResponse renewLease(RenewLeaseRequest request) {
     applications.renewLease(request);
-    return describeLease(request.getKnownMapVersion());
+    return describeLease(request);
   }
 
   /** Runs an upgrade command, and returns the status after the steps that it allows. */
@@ -170,12 +172,15 @@ final class Leader {
         .build();
   }
 
-  private RenewLeaseResponse describeLease(long knownMapVersion) {
-    if (fleetLoad.mapVersion() != state.getCluster().getMapVersion()) {
+  private RenewLeaseResponse describeLease(RenewLeaseRequest request) {
+    // The loads may be one tick old, but must cover every server of the map.
+    if (fleetLoad.serverLoads().size() != state.getCluster().getNextServerId()) {
       fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
     }
     return RenewLeaseResponse.newBuilder()
-        .setMemberList(membership.getMapUpdate(knownMapVersion))
+        .setMemberList(
+            membership.mapEncoder.encodeUpdate(
+                request.getKnownMapVersion(), request.getAcceptsMapDelta()))
         .setServerLoads(fleetLoad.serverLoads())
         .setRenewIntervalMillis(applications.getRenewIntervalMillis())
         .build();

@@ -1,6 +1,5 @@
 package io.faro.coordinator.leader;
 
-import com.google.protobuf.ByteString;
 import io.faro.coordinator.CoordinatorSettings;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.ClusterRecord;
@@ -14,16 +13,15 @@ import io.faro.core.Limits;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.MemberEntry;
-import io.faro.transport.proto.MemberList;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.ServerPhase;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,13 +35,12 @@ final class Membership {
   /** Paces the inventories of a large fleet at about 65 a second. */
   private static final long INVENTORY_MILLIS_PER_SERVER = 15;
 
+  final MapEncoder mapEncoder;
   private final CoordinatorSettings settings;
   private final LeaderClock clock;
   private final StateWriter writer;
   private final ClusterState state;
-  private final Map<Integer, ServerActivity> activitiesById = new TreeMap<>();
-  private ByteString encodedMap = ByteString.EMPTY;
-  private long encodedMapVersion;
+  private final Map<Integer, ServerActivity> activitiesById = new LinkedHashMap<>();
   private boolean broadcastDue;
 
   /** When most of the fleet was last silent. Servers get a whole dead timeout to reconnect. */
@@ -54,6 +51,7 @@ final class Membership {
     this.clock = clock;
     this.writer = writer;
     this.state = writer.getState();
+    this.mapEncoder = new MapEncoder(state);
     state.getServers().forEach(server -> resetActivity(getId(server)));
   }
 
@@ -121,6 +119,7 @@ final class Membership {
     writer.writeCluster(
         InitialStates.skipLostIds(state.getCluster(), observedValue, clock.getEpochMillis())
             .toBuilder());
+    mapEncoder.resetChanges();
   }
 
   /** Declares silent servers dead, and announces urgent map changes. */
@@ -181,6 +180,7 @@ final class Membership {
           ProtoConversions.fromProto(member.getStatus()),
           member.getRepairEpoch());
       advanceMapVersion(previous != null && startsRepair(previous.getMember(), member));
+      mapEncoder.recordChange(member);
       broadcastDue |=
           previous != null && !previous.getMember().getAddress().equals(member.getAddress());
     }
@@ -195,6 +195,7 @@ final class Membership {
     writer.write(Change.newBuilder().setRemoveServer(getId(server)));
     writer.writeCluster(state.getCluster().toBuilder().addRemovedServerIds(getId(server)));
     advanceMapVersion(true);
+    mapEncoder.resetChanges();
     activitiesById.remove(getId(server));
   }
 
@@ -218,21 +219,6 @@ final class Membership {
           "no server has the name or id '" + Checks.sanitize(nameOrId) + "'");
     }
     return server;
-  }
-
-  /** Returns the value of a {@code member_list} field for a peer that has {@code knownVersion}. */
-  ByteString getMapUpdate(long knownVersion) {
-    long version = state.getCluster().getMapVersion();
-    if (knownVersion >= version) {
-      return ByteString.EMPTY;
-    }
-    if (encodedMapVersion != version) {
-      MemberList.Builder members = MemberList.newBuilder().setVersion(version);
-      state.getServers().forEach(server -> members.addMembers(server.getMember()));
-      encodedMap = members.build().toByteString();
-      encodedMapVersion = version;
-    }
-    return encodedMap;
   }
 
   ServerActivity getActivity(ServerRecord server) {

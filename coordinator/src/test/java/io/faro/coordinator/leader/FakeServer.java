@@ -1,5 +1,6 @@
 package io.faro.coordinator.leader;
 
+import io.faro.core.placement.ClusterMap;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.DrainOrder;
@@ -44,9 +45,10 @@ final class FakeServer {
   HeartbeatResponse lastResponse = HeartbeatResponse.getDefaultInstance();
   HeartbeatResponse lastInventoryResponse = HeartbeatResponse.getDefaultInstance();
 
+  ClusterMap clusterMap = ClusterMap.EMPTY;
+
   private final FakeCluster cluster;
   private long checkpointIncarnation;
-  private long knownMapVersion;
   private boolean registered;
 
   FakeServer(FakeCluster cluster, String name) {
@@ -124,7 +126,8 @@ final class FakeServer {
             .setPhase(
                 drained ? ServerPhase.SERVER_PHASE_DRAINING : ServerPhase.SERVER_PHASE_SERVING)
             .setDrained(drained)
-            .setKnownMapVersion(knownMapVersion)
+            .setKnownMapVersion(clusterMap.getVersion())
+            .setAcceptsMapDelta(true)
             .setUnderReplicatedBytes(underReplicatedBytes)
             .setLossCount(lossCount)
             .setFailure(lastResponse.hasDrainOrder() ? drainFailure : "")
@@ -163,10 +166,7 @@ final class FakeServer {
   private void obey(HeartbeatResponse response) {
     lastResponse = response;
     flushedAhead |= response.getFlushAhead() && drainExitCount == 0;
-    knownMapVersion =
-        Math.max(
-            knownMapVersion,
-            ProtoConversions.decodeClusterMap(response.getMemberList()).getVersion());
+    clusterMap = ProtoConversions.applyMapUpdate(clusterMap, response.getMemberList());
     DrainOrder order = response.getDrainOrder();
     drained = order.getIncarnation() == incarnation && drainFailure.isEmpty();
     if (drained && !order.getAwaitSignal()) {

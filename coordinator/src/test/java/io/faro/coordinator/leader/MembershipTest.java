@@ -11,14 +11,18 @@ import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_MAINTENANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.MemberEntry;
+import io.faro.transport.proto.MemberList;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ServerStatus;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -168,6 +172,42 @@ class MembershipTest {
   }
 
   @Test
+  void deltaHasOnlyTheChangedMembersAndGoesOnlyToPeersThatAcceptIt() throws IOException {
+    long baseVersion = server.clusterMap.getVersion();
+    cluster.servers.get(2).start();
+    cluster.runSeconds(2);
+
+    assertThat(MemberList.parseFrom(encodeUpdate(baseVersion, true)).getMembersList())
+        .extracting(MemberEntry::getServerId)
+        .containsExactly(3);
+    assertThat(encodeUpdate(baseVersion, false)).isEqualTo(encodeUpdate(0, true));
+  }
+
+  @Test
+  void updatesKeepAServersMapEqualToTheLeadersAcrossRemovalAndFailover() {
+    RemoveServerRequest removal =
+        RemoveServerRequest.newBuilder().setServer("s4").setForce(true).build();
+    List<Runnable> changes =
+        List.of(
+            cluster.servers.get(2)::start,
+            cluster.servers.get(3)::terminate,
+            () -> cluster.call(leader -> leader.serverAdministration.removeServer(removal)),
+            () -> {
+              cluster.servers.get(0).start();
+              cluster.failOver();
+            });
+    for (Runnable change : changes) {
+      long previousVersion = server.clusterMap.getVersion();
+      change.run();
+      cluster.runSeconds(15);
+
+      assertThat(server.clusterMap.getVersion()).isGreaterThan(previousVersion);
+      assertThat(ProtoConversions.encodeClusterMap(server.clusterMap))
+          .isEqualTo(encodeUpdate(0, false));
+    }
+  }
+
+  @Test
   void serverLoadsRankBusyAndStoppedServers() {
     server.dirtyBytes = 80;
     cluster.servers.get(2).terminate();
@@ -182,6 +222,11 @@ class MembershipTest {
                         RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build()))
             .getServerLoads();
     assertThat(loads.toByteArray()).containsExactly(255, 0, 101, 255, 0);
+  }
+
+  private ByteString encodeUpdate(long knownVersion, boolean acceptsDelta) {
+    return cluster.call(
+        leader -> leader.membership.mapEncoder.encodeUpdate(knownVersion, acceptsDelta));
   }
 
   private void assertRegistrationRefused(

@@ -59,7 +59,8 @@ final class SyntheticApplication {
     RenewLeaseRequest.Builder request =
         RenewLeaseRequest.newBuilder()
             .setApplicationId(applicationId)
-            .setKnownMapVersion(knownMapVersion);
+            .setKnownMapVersion(knownMapVersion)
+            .setAcceptsMapDelta(true);
     if ((applicationId + ++renewalCount) % RENEWALS_PER_DELETION == 0) {
       request.addDeletions(
           ShuffleDeletion.newBuilder().setShuffleId(renewalCount).setBelowAttemptId(1_000));

@@ -24,7 +24,8 @@ final class SyntheticServer {
   private final ControlLoad load;
   private final EventLoop loop;
   private final RegisterServerRequest.Builder registration;
-  private final HeartbeatRequest.Builder heartbeat = HeartbeatRequest.newBuilder();
+  private final HeartbeatRequest.Builder heartbeat =
+      HeartbeatRequest.newBuilder().setAcceptsMapDelta(true);
   private CoordinatorClient client;
   private boolean busy = true;
   private boolean resendAtOnce;
