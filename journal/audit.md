@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The checker, the `faults` scenario and this review were written without writing any production code.
-The promises come from the brief, the design's invariants and `docs/`.
+The promises come from the requirements, the protocol's invariants and `docs/`.
 
 ## How a history is checked
 

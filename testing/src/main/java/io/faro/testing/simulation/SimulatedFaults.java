@@ -22,7 +22,7 @@ final class SimulatedFaults {
    */
   record Kind(String name, Impact impact, Consumer<SimulatedServer> injector) {}
 
-  /** Restarts take at most this long, as in the brief. */
+  /** The slowest planned restart that jobs must tolerate. */
   private static final int MAX_RESTART_SECONDS = 90;
 
   private final SimulatedCluster cluster;
