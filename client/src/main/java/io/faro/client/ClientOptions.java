@@ -48,35 +48,35 @@ public final class ClientOptions {
   public static final Option<Long> WRITE_BUFFER_SIZE =
       new Option<>(
           "write.buffer-size",
-          ClientOptions::parseBufferSize,
+          Values.newSizeParser("1m", "1g"),
           "32m",
           "Off-heap memory of one map attempt: half collects blocks, and half holds unacknowledged pushes.");
 
   public static final Option<Duration> WRITE_TIMEOUT =
       new Option<>(
           "write.timeout",
-          ClientOptions::parseTimeout,
+          Values.newDurationParser("1s", "1d"),
           "5m",
           "How long a map attempt waits while no server accepts its blocks. It must exceed a drain plus a restart.");
 
   public static final Option<Long> READ_BUFFER_SIZE =
       new Option<>(
           "read.buffer-size",
-          ClientOptions::parseBufferSize,
+          Values.newSizeParser("1m", "1g"),
           "24m",
           "Off-heap memory for the prefetched blocks of one read.");
 
   public static final Option<Duration> READ_TIMEOUT =
       new Option<>(
           "read.timeout",
-          ClientOptions::parseTimeout,
+          Values.newDurationParser("1s", "1d"),
           "120s",
           "The total time that one read waits for unavailable servers.");
 
   public static final Option<Duration> REQUEST_TIMEOUT =
       new Option<>(
           "request-timeout",
-          ClientOptions::parseTimeout,
+          Values.newDurationParser("1s", "1d"),
           "30s",
           "How long one request may take. A request to a server is then retried; the read or write continues.");
 
@@ -102,20 +102,4 @@ public final class ClientOptions {
           TlsOptions.TRUST_FILE);
 
   private ClientOptions() {}
-
-  private static long parseBufferSize(String text) {
-    long byteCount = Values.parseSize(text);
-    if (byteCount < 1 << 20 || byteCount > 1 << 30) {
-      throw new IllegalArgumentException("expected a size from 1m to 1g, got '" + text + "'");
-    }
-    return byteCount;
-  }
-
-  private static Duration parseTimeout(String text) {
-    Duration timeout = Values.parseDuration(text);
-    if (timeout.compareTo(Duration.ofSeconds(1)) < 0 || timeout.compareTo(Duration.ofDays(1)) > 0) {
-      throw new IllegalArgumentException("expected a duration from 1s to 1d, got '" + text + "'");
-    }
-    return timeout;
-  }
 }

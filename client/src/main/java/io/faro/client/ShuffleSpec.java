@@ -19,11 +19,7 @@ public record ShuffleSpec(
           "shuffleId and estimatedBytes must not be negative, got %d and %d"
               .formatted(shuffleId, estimatedBytes));
     }
-    if (partitionCount < 0 || partitionCount > Limits.MAX_PARTITIONS) {
-      throw new IllegalArgumentException(
-          "partitionCount must be from 0 to %d, got %d"
-              .formatted(Limits.MAX_PARTITIONS, partitionCount));
-    }
+    Limits.checkRange("partitionCount", partitionCount, 0, Limits.MAX_PARTITIONS);
   }
 
   /** Returns a specification whose size is estimated from {@code mapCount}. */

@@ -1,9 +1,11 @@
 package io.faro.coordinator;
 
+import com.google.protobuf.ProtocolMessageEnum;
 import io.faro.coordinator.leader.CoordinatorService;
 import io.faro.coordinator.raft.RaftNode;
 import io.faro.core.Version;
 import io.faro.core.placement.Member;
+import io.faro.transport.Display;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.http.HttpRoute;
 import io.faro.transport.proto.ApplicationStatus;
@@ -26,13 +28,11 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** The Prometheus metrics of a coordinator. Only the leader reports those of the cluster. */
 final class CoordinatorMetrics {
-  private static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final CoordinatorService service;
   private final RaftNode node;
@@ -61,7 +61,7 @@ final class CoordinatorMetrics {
                   addClusterMetrics(registry, status);
                   addUpgradeMetrics(registry, status.getUpgrade());
                 }
-                return new HttpRoute.Response(200, CONTENT_TYPE, registry.scrape());
+                return HttpRoute.Response.ofMetrics(registry.scrape());
               } finally {
                 registry.close();
               }
@@ -110,14 +110,13 @@ final class CoordinatorMetrics {
           "Servers by status",
           (double) count,
           "status",
-          toLabel(memberStatus, ""));
+          Display.formatEnum(ProtoConversions.toProto(memberStatus)));
     }
     addGaugeByState(
         registry,
         "members",
         "Coordinators by state",
         CoordinatorState.class,
-        "COORDINATOR_STATE_",
         status.getCoordinatorsList().stream().map(CoordinatorStatus::getState).toList());
     addGauge(
         registry,
@@ -152,7 +151,6 @@ final class CoordinatorMetrics {
         "upgrade",
         "1 for the state of the last upgrade",
         UpgradeState.class,
-        "UPGRADE_STATE_",
         List.of(upgrade.getState()));
     addGauge(
         registry,
@@ -164,26 +162,20 @@ final class CoordinatorMetrics {
         "upgrade_steps",
         "Processes of the last upgrade by state",
         StepState.class,
-        "STEP_STATE_",
         upgrade.getStepsList().stream().map(UpgradeStep::getState).toList());
   }
 
-  private static <E extends Enum<E>> void addGaugeByState(
-      MeterRegistry registry,
-      String name,
-      String description,
-      Class<E> type,
-      String prefix,
-      List<E> states) {
+  private static <E extends Enum<E> & ProtocolMessageEnum> void addGaugeByState(
+      MeterRegistry registry, String name, String description, Class<E> type, List<E> states) {
     for (E state : type.getEnumConstants()) {
-      if (state.name().startsWith(prefix)) {
+      if (!state.name().equals("UNRECOGNIZED")) {
         addGauge(
             registry,
             name,
             description,
             Collections.frequency(states, state),
             "state",
-            toLabel(state, prefix));
+            Display.formatEnum(state));
       }
     }
   }
@@ -203,9 +195,5 @@ final class CoordinatorMetrics {
         .tags(tags)
         .register(registry)
         .increment((double) value);
-  }
-
-  private static String toLabel(Enum<?> constant, String prefix) {
-    return constant.name().substring(prefix.length()).toLowerCase(Locale.ROOT);
   }
 }

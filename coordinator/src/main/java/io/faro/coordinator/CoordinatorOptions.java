@@ -7,7 +7,6 @@ import io.faro.transport.net.TlsOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** The options of a coordinator process. */
@@ -59,7 +58,7 @@ public final class CoordinatorOptions {
   public static final Option<Duration> DEAD_TIMEOUT =
       new Option<>(
           "dead-timeout",
-          newDurationParser(3),
+          Values.newDurationParser("3s", "365d"),
           "10s",
           "How long a server may be silent, outside a planned restart, before its blocks are"
               + " repaired elsewhere. At least 3s.");
@@ -67,7 +66,7 @@ public final class CoordinatorOptions {
   public static final Option<Duration> RESTART_TIMEOUT =
       new Option<>(
           "restart-timeout",
-          newDurationParser(1),
+          Values.newDurationParser("1s", "365d"),
           "5m",
           "How long a planned restart may take before the server counts as dead. It is also the"
               + " default time to live of a maintenance lock.");
@@ -75,7 +74,7 @@ public final class CoordinatorOptions {
   public static final Option<Duration> LEASE_TIMEOUT =
       new Option<>(
           "lease-timeout",
-          newDurationParser(5),
+          Values.newDurationParser("5s", "365d"),
           "10m",
           "How long an application may go without a lease renewal, push or read before its data"
               + " is deleted. At least 5s.");
@@ -105,15 +104,4 @@ public final class CoordinatorOptions {
           .toList();
 
   private CoordinatorOptions() {}
-
-  private static Function<String, Duration> newDurationParser(int minSeconds) {
-    return text -> {
-      Duration duration = Values.parseDuration(text);
-      if (duration.toSeconds() < minSeconds || duration.toDays() > 365) {
-        throw new IllegalArgumentException(
-            "expected a duration from " + minSeconds + "s to 365d, got '" + text + "'");
-      }
-      return duration;
-    };
-  }
 }

@@ -242,7 +242,7 @@ public final class CoordinatorProcess {
         configuration
             .find(CoordinatorOptions.ADVERTISED_ADDRESS)
             .orElse(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));
-    if (address.port() == 0 || List.of("0.0.0.0", "[::]").contains(address.host())) {
+    if (address.port() == 0 || address.isWildcard()) {
       throw new ConfigurationException(
           "option 'advertised-address' must name a reachable host and port, got " + address);
     }

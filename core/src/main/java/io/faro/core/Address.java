@@ -26,6 +26,13 @@ public record Address(String host, int port) {
     return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();
   }
 
+  /**
+   * Returns whether the host stands for every local interface, so that no peer can connect to it.
+   */
+  public boolean isWildcard() {
+    return host.equals("0.0.0.0") || host.equals("[::]");
+  }
+
   @Override
   public String toString() {
     return host + ":" + port;

@@ -11,7 +11,6 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -19,8 +18,6 @@ import java.util.stream.Stream;
 public final class ServerOptions {
   static final long DEFAULT_HOT_GROUP_BYTES = 64L << 30;
   static final long DEFAULT_REPAIR_BYTES_PER_SECOND = 200L << 20;
-
-  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "[::]");
 
   public static final Option<String> NAME =
       new Option<>(
@@ -144,8 +141,9 @@ public final class ServerOptions {
             configuration.get(COORDINATORS),
             toStorageSettings(configuration));
     Address advertisedAddress = configuration.find(ADVERTISED_ADDRESS).orElse(null);
-    String host = (advertisedAddress == null ? defaults.listenAddress() : advertisedAddress).host();
-    if (WILDCARD_HOSTS.contains(host)) {
+    Address address = advertisedAddress == null ? defaults.listenAddress() : advertisedAddress;
+    String host = address.host();
+    if (address.isWildcard()) {
       throw new ConfigurationException(
           "clients cannot connect to " + host + "; set 'advertised-address' to host:port");
     }
@@ -157,9 +155,7 @@ public final class ServerOptions {
         advertisedAddress,
         configuration
             .find(HTTP_ADDRESS)
-            .map(
-                http ->
-                    WILDCARD_HOSTS.contains(http.host()) ? new Address(host, http.port()) : http)
+            .map(http -> http.isWildcard() ? new Address(host, http.port()) : http)
             .map(Address::toString)
             .orElse(""),
         defaults.coordinators(),

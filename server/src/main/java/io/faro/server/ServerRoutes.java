@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The HTTP resources of a server. */
 final class ServerRoutes {
-  private static final String METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
 
   private final ShuffleServer server;
   private final Executor scrapeExecutor;
@@ -59,7 +58,7 @@ final class ServerRoutes {
               if (metrics == null) {
                 metrics = new ServerMetrics(status);
               }
-              return new Response(200, METRICS_CONTENT_TYPE, metrics.render(status));
+              return Response.ofMetrics(metrics.render(status));
             },
             scrapeExecutor);
   }

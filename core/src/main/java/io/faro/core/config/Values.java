@@ -65,6 +65,16 @@ public final class Values {
     };
   }
 
+  /** Returns a parser of sizes from {@code min} to {@code max}, which are in the same syntax. */
+  public static Function<String, Long> newSizeParser(String min, String max) {
+    return newRangeParser(Values::parseSize, "a size", min, max);
+  }
+
+  /** As {@link #newSizeParser}, for durations. */
+  public static Function<String, Duration> newDurationParser(String min, String max) {
+    return newRangeParser(Values::parseDuration, "a duration", min, max);
+  }
+
   /** Returns a parser of the constants of {@code type}, which accepts {@code -} for {@code _}. */
   public static <E extends Enum<E>> Function<String, E> newEnumParser(Class<E> type) {
     List<E> constants = List.of(type.getEnumConstants());
@@ -80,6 +90,17 @@ public final class Values {
   public static <T> Function<String, List<T>> newListParser(Function<String, T> elementParser) {
     return text ->
         Arrays.stream(text.split(",", -1)).map(String::strip).map(elementParser).toList();
+  }
+
+  private static <T extends Comparable<T>> Function<String, T> newRangeParser(
+      Function<String, T> parser, String typeName, String min, String max) {
+    return text -> {
+      T value = parser.apply(text);
+      if (value.compareTo(parser.apply(min)) < 0 || value.compareTo(parser.apply(max)) > 0) {
+        throw newMismatchException(typeName + " from " + min + " to " + max, text);
+      }
+      return value;
+    };
   }
 
   private static Matcher requireMatch(Pattern pattern, String text, String expected) {

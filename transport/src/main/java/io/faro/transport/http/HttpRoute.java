@@ -16,5 +16,10 @@ public record HttpRoute(
     public static Response ofText(int status, String body) {
       return new Response(status, "text/plain; charset=utf-8", body);
     }
+
+    /** Returns a response whose {@code body} is in the Prometheus text format. */
+    public static Response ofMetrics(String body) {
+      return new Response(200, "text/plain; version=0.0.4; charset=utf-8", body);
+    }
   }
 }
