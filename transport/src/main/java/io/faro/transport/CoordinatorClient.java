@@ -23,6 +23,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class CoordinatorClient implements AutoCloseable {
   private static final int MAX_ADDRESSES = 16;
   private static final long MAX_BACKOFF_MILLIS = 500;
+  private static final long MAX_BACKGROUND_BACKOFF_MILLIS = 10_000;
 
   private final Platform platform;
   private final EventLoop loop;
@@ -49,9 +50,17 @@ public final class CoordinatorClient implements AutoCloseable {
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       Method<Q, R> method, Q request, Duration timeout) {
-    RetriedCall<Q, R> call = new RetriedCall<>(method, request, timeout);
-    loop.execute(call::send);
-    return call.result;
+    return new RetriedCall<>(method, request, timeout, false).start();
+  }
+
+  /**
+   * As {@link #call}, for a request that nobody waits for. It spreads each retry over seconds,
+   * because thousands of drivers that reconnect at once keep a new leader from serving any of them
+   * (journal/scale.md).
+   */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callInBackground(
+      Method<Q, R> method, Q request, Duration timeout) {
+    return new RetriedCall<>(method, request, timeout, true).start();
   }
 
   /** Returns the address that the next call tries first. */
@@ -98,15 +107,22 @@ public final class CoordinatorClient implements AutoCloseable {
     final Method<Q, R> method;
     final Q request;
     final Duration timeout;
+    final boolean background;
     final long deadlineNanos;
     final CompletableFuture<R> result = new CompletableFuture<>();
     int failureCount;
 
-    RetriedCall(Method<Q, R> method, Q request, Duration timeout) {
+    RetriedCall(Method<Q, R> method, Q request, Duration timeout, boolean background) {
+      this.background = background;
       this.method = method;
       this.request = request;
       this.timeout = timeout;
       this.deadlineNanos = platform.getNanoTime() + timeout.toNanos();
+    }
+
+    CompletableFuture<R> start() {
+      loop.execute(this::send);
+      return result;
     }
 
     void send() {
@@ -137,12 +153,15 @@ public final class CoordinatorClient implements AutoCloseable {
                 .formatted(addresses, method.name(), timeout.toMillis(), failure.getMessage());
         result.completeExceptionally(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
       } else if (!result.isDone()) {
-        loop.schedule(computeBackoff(), this::send);
+        loop.schedule(computeBackoff(failure), this::send);
       }
     }
 
     /** Returns no delay until each coordinator has been tried, then a growing, jittered one. */
-    Duration computeBackoff() {
+    Duration computeBackoff(RpcException failure) {
+      if (background && failure.getError().getLeaderAddress().isEmpty()) {
+        return Duration.ofMillis(platform.getRandom().nextLong(MAX_BACKGROUND_BACKOFF_MILLIS));
+      }
       long limitMillis = Math.min(MAX_BACKOFF_MILLIS, 25L * (++failureCount - addresses.size()));
       return Duration.ofMillis(
           limitMillis <= 0 ? 0 : platform.getRandom().nextLong(limitMillis / 2, limitMillis));

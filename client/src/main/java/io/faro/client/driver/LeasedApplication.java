@@ -1,7 +1,6 @@
 package io.faro.client.driver;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
 import io.faro.client.FaroException;
@@ -24,7 +23,6 @@ import io.faro.transport.proto.RegisterApplicationResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.ShuffleDeletion;
-import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
@@ -214,9 +212,9 @@ public final class LeasedApplication implements Application {
                         .setClusterId(clusterId)
                         .setApplicationId(getApplicationId())
                         .build();
-                callCoordinators(
-                    Methods.END_APPLICATION,
-                    request,
+                runOnCompletion(
+                    coordinators.call(
+                        Methods.END_APPLICATION, request, context.settings().requestTimeout()),
                     (response, failure) ->
                         completePendingFutures(
                             failure == null || hasEnded(failure)
@@ -275,9 +273,9 @@ public final class LeasedApplication implements Application {
             .addAllDeletions(
                 deletions.stream().limit(MAX_DELETIONS_PER_RENEWAL).map(Deletion::message).toList())
             .build();
-    callCoordinators(
-        Methods.RENEW_LEASE,
-        request,
+    runOnCompletion(
+        coordinators.callInBackground(
+            Methods.RENEW_LEASE, request, context.settings().requestTimeout()),
         (lease, failure) -> {
           renewing = false;
           if (stopReason != null) {
@@ -304,25 +302,23 @@ public final class LeasedApplication implements Application {
         });
   }
 
-  private <Q extends MessageLite, R extends MessageLite> void callCoordinators(
-      Method<Q, R> method, Q request, BiConsumer<R, @Nullable Throwable> callback) {
-    coordinators
-        .call(method, request, context.settings().requestTimeout())
-        .whenComplete(
-            (response, failure) ->
-                context
-                    .loop()
-                    .execute(
-                        () -> {
-                          long requestCount = coordinators.getRequestCount();
-                          context
-                              .metrics()
-                              .add(
-                                  ClientMetrics.Counter.COORDINATOR_REQUESTS,
-                                  requestCount - countedRequests);
-                          countedRequests = requestCount;
-                          callback.accept(response, failure);
-                        }));
+  private <R> void runOnCompletion(
+      CompletableFuture<R> call, BiConsumer<R, @Nullable Throwable> callback) {
+    call.whenComplete(
+        (response, failure) ->
+            context
+                .loop()
+                .execute(
+                    () -> {
+                      long requestCount = coordinators.getRequestCount();
+                      context
+                          .metrics()
+                          .add(
+                              ClientMetrics.Counter.COORDINATOR_REQUESTS,
+                              requestCount - countedRequests);
+                      countedRequests = requestCount;
+                      callback.accept(response, failure);
+                    }));
   }
 
   private void applyLease(RenewLeaseResponse lease) {
