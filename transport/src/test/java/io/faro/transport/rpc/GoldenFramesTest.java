@@ -101,10 +101,14 @@ class GoldenFramesTest {
                 .setAttempts(ByteString.copyFrom(AttemptSet.of(3, 4, 5, 300).encode())),
             """
             application_id: 42 shuffle_id: 7 partition_ranges: [4, 8] max_inline_bytes: 1024
-            cursor: 10
+            cursor: 10 fail_on_stall: true
             """);
     Message response =
-        LocateResponse.newBuilder().setBlockIndex(encodeIndex()).setNextCursor(12).build();
+        LocateResponse.newBuilder()
+            .setBlockIndex(encodeIndex())
+            .setNextCursor(12)
+            .setIncomplete(true)
+            .build();
 
     checkExchange(Methods.LOCATE, request, NO_PAYLOAD, response, encodeBlock());
   }
@@ -114,7 +118,7 @@ class GoldenFramesTest {
     Message request =
         parseText(
             FetchRequest.newBuilder().setBlockIndex(encodeIndex()),
-            "application_id: 42 shuffle_id: 7");
+            "application_id: 42 shuffle_id: 7 fail_on_stall: true");
 
     checkExchange(
         Methods.FETCH, request, NO_PAYLOAD, FetchResponse.getDefaultInstance(), encodeBlock());
@@ -128,6 +132,7 @@ class GoldenFramesTest {
             """
             server_id: 3 incarnation: 77 phase: SERVER_PHASE_DRAINING known_map_version: 5
             under_replicated_bytes: 6 failure: 'disk full' drained: true loss_count: 2
+            accepts_map_delta: true
             load {
               buffer_capacity_bytes: 11 buffer_used_bytes: 12 dirty_bytes: 13 pushed_bytes: 14
               fetched_bytes: 15 flushed_bytes: 16 disk_bytes_per_second: 17 connection_count: 18
@@ -148,7 +153,7 @@ class GoldenFramesTest {
         parseText(
             MemberList.newBuilder(),
             """
-            version: 6
+            version: 6 base_version: 5
             members { server_id: 3 address: 's3:9400' domain: 2 status: MEMBER_STATUS_DEAD repair_epoch: 4 }
             """);
     Message response =
