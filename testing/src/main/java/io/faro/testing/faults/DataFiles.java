@@ -18,9 +18,13 @@ final class DataFiles {
 
   static void erase(LocalNode node) throws IOException {
     for (Path directory : node.getDataDirectories()) {
-      LocalFiles.deleteRecursively(directory);
-      Files.createDirectory(directory);
+      erase(directory);
     }
+  }
+
+  static void erase(Path directory) throws IOException {
+    LocalFiles.deleteRecursively(directory);
+    Files.createDirectory(directory);
   }
 
   static void createBackup(LocalNode node) throws IOException {

@@ -8,7 +8,9 @@ import io.faro.testing.faults.ClusterControl.Stop;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.history.Event;
 import io.faro.transport.AdminMethods;
+import io.faro.transport.Methods;
 import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.DiskRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.UpgradeState;
@@ -95,6 +97,7 @@ final class FaultInjector {
           disturbClients(clients, server, NetworkFault.Type.LOSE_RESPONSES);
       case NETWORK_BIT_FLIPS -> disturbClients(clients, server, NetworkFault.Type.FLIP_BITS);
       case ERASED_DISKS -> eraseServers(domain);
+      case REPLACED_DISK -> replaceDisk(server);
       case ROLLED_BACK_DISKS -> rollBackServer(server);
       case SECOND_ERASURE -> eraseTwoServers(server);
       case DISK_BIT_FLIPS -> flipBits(domain);
@@ -152,6 +155,19 @@ final class FaultInjector {
     }
     sleepUpTo(maxFaultMillis);
     servers.forEach(LocalNode::release);
+  }
+
+  private void replaceDisk(LocalNode server) throws Exception {
+    Path directory = drawElement(server.getDataDirectories());
+    stopForDamage(List.of(server), drawStop());
+    DataFiles.erase(directory);
+    server.release();
+    Polling.waitUntil("the start of " + server, ClusterControl.TIMEOUT, server::isReady);
+    sleepUpTo(maxFaultMillis);
+    admin.callNode(
+        server.getAddress(),
+        Methods.ADD_DISK,
+        DiskRequest.newBuilder().setPath(directory.toString()).build());
   }
 
   private void rollBackServer(LocalNode server) throws Exception {

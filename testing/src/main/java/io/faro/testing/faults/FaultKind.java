@@ -32,6 +32,8 @@ enum FaultKind {
   LOST_ACKNOWLEDGEMENTS(MASKED),
   NETWORK_BIT_FLIPS(MASKED),
   ERASED_DISKS(ONE_COPY_ERASED),
+  /** The server restarts with one of its disks empty, which an operator then adds. */
+  REPLACED_DISK(ONE_COPY_ERASED),
   ROLLED_BACK_DISKS(ONE_COPY_ERASED),
   /** A second server is erased once the blocks of the first, which stays down, are repaired. */
   SECOND_ERASURE(ONE_COPY_ERASED),
