@@ -260,6 +260,10 @@
     <plugins>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <!-- Each test class runs its own cluster, which needs several cores to start quickly. -->
+          <forkCount>0.13C</forkCount>
+        </configuration>
         <executions>
           <execution>
             <goals>
