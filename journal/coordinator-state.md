@@ -32,6 +32,22 @@ leader's I/O threads at 0.22, and Ratis's threads at 0.41 across the three proce
 110 writes a second, of which only the 30 registrations delay a job. Deletions and application ends now
 share one entry every 100 ms, which took Ratis's threads to 0.25 cores.
 
-The tmpfs run suggests that the steady p99 follows the log's `fsync` on a busy disk. The rolling restart
-misses both targets. It runs a wave of 50 every 0.7 s, so nearly every heartbeat and renewal carries the
-whole cluster map. Sending only the changed members is the next thing to try.
+The tmpfs run suggests that the steady p99 follows the log's `fsync` on a busy disk.
+
+## The cost of a rolling restart
+
+On an idle 8-core machine, the register p99 met its target in both phases (18 and 39 ms), and the cores
+did not (1.01 and 1.49). A wave of 50 runs every 0.6 s, so nearly every heartbeat and renewal carried the
+whole cluster map, and we blamed that. It was the wrong guess. Three concurrent runs at a load average near
+300, where latencies mean nothing:
+
+| Variant | Steady cores | Cores during the restart | Restart |
+|---|---|---|---|
+| Whole maps | 1.20 | 1.55 | 18.8 s |
+| Deltas, fleet load once a tick, controller passes 20 ms apart | 1.21 | 1.51 | 18.7 s |
+| The same with `-XX:TieredStopAtLevel=1` | 0.85 | 0.81 | 24.3 s |
+
+The excess is JIT warm-up: the processes are 90 s old, and run the upgrade code for the first time. In a
+profile of the restart, the C2 compiler threads took 0.5 of 1.65 cores. The deltas stay, because they save
+the leader's network a map of about 30 kB in each of 1,500 responses a second. The flag is not a default: a
+coordinator runs for weeks, and the flag's cost for TLS handshakes after a failover is not measured.

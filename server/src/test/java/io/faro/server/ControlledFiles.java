@@ -14,6 +14,7 @@ final class ControlledFiles implements FileAccess {
   private final FileAccess files = new LocalFileAccess(false);
   private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
   private volatile boolean failing;
+  private volatile boolean failingReads;
 
   void blockSegmentWrites() {
     unblocked = new CompletableFuture<>();
@@ -27,12 +28,19 @@ final class ControlledFiles implements FileAccess {
     failing = failWrites;
   }
 
+  void setFailingReads(boolean failReads) {
+    failingReads = failReads;
+  }
+
   @Override
   public OpenFile open(Path path, Mode mode) throws IOException {
     OpenFile file = files.open(path, mode);
     return new OpenFile() {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
+        if (failingReads) {
+          throw new IOException("injected read error");
+        }
         file.read(destination, position);
       }
 

@@ -134,6 +134,25 @@ class RepairTest extends ClusterFixture {
     assertThat(cluster.connect(4).readAttempts()).isEmpty();
   }
 
+  @Test
+  void decommissionWaitsForAFailedDiskThatHasTheOnlyCopy() {
+    cluster.startServers(2);
+    TestClient client = cluster.connect(1);
+    client.push(client.newPush(DISK_GROUP).setSync(true), client.newBlock(1));
+    cluster.stop(1);
+    long incarnation = cluster.start(1).getIncarnation();
+    waitUntil(() -> coordinator.getRegistration(1).getIncarnation() == incarnation);
+    cluster.getFiles(1).setFailingReads(true);
+    assertThat(cluster.connect(1).readAttempts()).isEmpty();
+
+    coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    waitUntil(() -> coordinator.knowsCurrentMap(1));
+    cluster.getFiles(1).setFailingReads(false);
+
+    waitUntilReplicated(1);
+    assertThat(cluster.connect(2).readAttempts()).containsExactly(1L);
+  }
+
   private void pushCopies(long attemptId, int... serverIds) {
     for (int serverId : serverIds) {
       cluster.connect(serverId).push(REPLICATED_GROUP, attemptId);

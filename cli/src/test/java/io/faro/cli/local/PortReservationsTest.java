@@ -1,5 +1,6 @@
 package io.faro.cli.local;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.core.Address;
@@ -9,6 +10,12 @@ import java.net.ServerSocket;
 import org.junit.jupiter.api.Test;
 
 class PortReservationsTest {
+  @Test
+  void avoidsTheEphemeralRangeUnlessItCoversEveryPort() {
+    assertThat(PortReservations.listPorts("10242\t65534")).containsExactly(10_240, 10_241, 65_535);
+    assertThat(PortReservations.listPorts("1024\t65535")).startsWith(10_240).endsWith(65_535);
+  }
+
   @Test
   void excludesOtherLaunchersButNotTheNode() throws IOException {
     try (PortReservations first = new PortReservations();

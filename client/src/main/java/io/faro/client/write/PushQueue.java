@@ -18,9 +18,11 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +57,9 @@ final class PushQueue {
   private final int maxPushBytes;
   private final Set<Slice.Copy> queuedCopies = new LinkedHashSet<>();
 
+  /** The queued copies that go first, because they have already waited for another server. */
+  private final Set<Slice.Copy> redirectedCopies = new LinkedHashSet<>();
+
   /** For each request in flight, the time at which it counts as stalled. */
   private final LongArrayList stallDeadlines = new LongArrayList();
 
@@ -78,12 +83,16 @@ final class PushQueue {
   /** Queues {@code copy}. It is sent in a later task, together with those queued until then. */
   void add(Slice.Copy copy) {
     queuedCopies.add(copy);
+    if (copy.slice.waitCause == WaitCause.WRITE_REDIRECT) {
+      redirectedCopies.add(copy);
+    }
     queuedBytes += copy.slice.byteCount;
     scheduleDrain();
   }
 
   void remove(Slice.Copy copy) {
     if (queuedCopies.remove(copy)) {
+      redirectedCopies.remove(copy);
       queuedBytes -= copy.slice.byteCount;
     }
   }
@@ -219,7 +228,13 @@ final class PushQueue {
   private List<Slice.Copy> takeBatch(int maxBytes) {
     List<Slice.Copy> batch = new ArrayList<>();
     long byteCount = 0;
-    for (Slice.Copy copy : queuedCopies) {
+    Iterator<Slice.Copy> copies =
+        Stream.concat(
+                redirectedCopies.stream(),
+                queuedCopies.stream().filter(copy -> !redirectedCopies.contains(copy)))
+            .iterator();
+    while (copies.hasNext()) {
+      Slice.Copy copy = copies.next();
       byteCount += copy.slice.byteCount;
       if (!batch.isEmpty()
           && (byteCount > maxBytes
@@ -236,6 +251,7 @@ final class PushQueue {
   private List<Slice.Copy> takeQueuedCopies() {
     List<Slice.Copy> copies = List.copyOf(queuedCopies);
     queuedCopies.clear();
+    redirectedCopies.clear();
     queuedBytes = 0;
     return copies;
   }

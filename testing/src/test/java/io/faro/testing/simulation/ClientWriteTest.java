@@ -9,6 +9,7 @@ import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
 import io.faro.client.WaitCause;
 import io.faro.core.Durability;
+import io.faro.core.block.BlockFormat;
 import io.faro.core.placement.Member;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ErrorCode;
@@ -411,6 +412,25 @@ class ClientWriteTest extends ClientTestBase {
           .isInstanceOf(IndexOutOfBoundsException.class);
     }
     assertThatThrownBy(() -> client.newWriter(handle, -1)).hasMessageContaining("attemptId");
+  }
+
+  @Test
+  void sendsRedirectedBlocksBeforeThoseThatWereAlreadyQueued() {
+    startCluster(3, Durability.DISK);
+    servers.forEach(ClientWriteTest::requireCredits);
+    startAttempt(0, 100);
+    scheduler.runFor(Duration.ofMillis(100));
+    createHandle(Durability.DISK, List.of(List.of(2, 1, 3)));
+    startAttempt(1, 100);
+    scheduler.runFor(Duration.ofMillis(100));
+
+    getServer(1).drain();
+    scheduler.runFor(Duration.ofMillis(100));
+    getServer(2).releaseHeldAnswers();
+    scheduler.runFor(Duration.ofMillis(100));
+
+    assertThat(getServer(2).blocks.stream().map(block -> BlockFormat.getAttemptId(block, 0)))
+        .containsExactly(0L, 0L, 0L, 1L, 1L, 1L);
   }
 
   private static void requireCredits(ScriptedServer server) {
