@@ -120,7 +120,9 @@ final class BatchWriter {
               task.thenCompose(DiskIo.Task::result)
                   .handle(
                       (written, failure) -> {
-                        if (failure != null) {
+                        // A planned stop awaits every dirty run, so it abandons only batches of
+                        // deleted runs, or of runs that their old segment still holds.
+                        if (failure != null && !disk.io.isClosed()) {
                           LOG.warn("Cannot write {}: {}", segment.file, failure.getMessage());
                         }
                         context.lock.run(

@@ -146,6 +146,10 @@ final class DiskIo {
     return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
   }
 
+  synchronized boolean isClosed() {
+    return closed;
+  }
+
   synchronized void accept() {
     rejection = null;
   }
