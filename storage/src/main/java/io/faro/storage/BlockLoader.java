@@ -133,7 +133,8 @@ final class BlockLoader {
     }
     ByteBuffer target = output.duplicate().position(start);
     memory.forEachExtent(
-        selection,
+        selection::getEntryIndex,
+        selection.size(),
         (offset, length) -> {
           memory.bytes.read(offset, target, target.position(), length);
           target.position(target.position() + length);

@@ -98,8 +98,8 @@ public final class LocalBlockStore implements BlockStore {
           }
           // A ninth of the disk space is left for indexes and padding.
           long diskBytes = disks.getAdmissibleBytes() / 9 * 8;
-          long freeBytes = Math.min(buffer.getFreeBytes(), diskBytes - buffer.getDirtyBytes());
-          return Math.max(0, freeBytes - reservedBytes);
+          long limit = Math.min(context.settings.bufferBytes(), diskBytes);
+          return Math.max(0, limit - buffer.getDirtyBytes() - reservedBytes);
         });
   }
 

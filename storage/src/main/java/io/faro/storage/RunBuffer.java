@@ -38,9 +38,6 @@ final class RunBuffer {
 
   private long dirtyBytes;
 
-  /** The pages of sorted copies that have not yet replaced their originals. */
-  private long sortingBytes;
-
   RunBuffer(StoreContext context) {
     this.context = context;
     this.capacityBytes = context.settings.bufferBytes();
@@ -55,11 +52,6 @@ final class RunBuffer {
 
   long getDirtyBytes() {
     return dirtyBytes;
-  }
-
-  /** Returns the capacity that is neither dirty nor in use for sorting. It may be negative. */
-  long getFreeBytes() {
-    return capacityBytes - dirtyBytes - sortingBytes;
   }
 
   /** Frees {@code byteCount} bytes of pages for an append, so that {@link #extend} cannot fail. */
@@ -164,10 +156,9 @@ final class RunBuffer {
 
   /** Runs with no lock held. */
   private void buildIndex(Run run, RunMemory memory) {
-    HeaderTable headers = RunSorter.sortHeaders(memory.bytes, run.summary);
-    boolean sorted = RunSorter.hasSmallBlocks(run.summary) && trySortBlocks(run, memory, headers);
+    HeaderTable headers = RunSorter.sort(memory.bytes, run.summary);
     ByteBuffer index = headers.encodeIndex();
-    ByteBuffer locations = sorted ? ByteBuffer.allocate(0) : headers.encodeLocations();
+    ByteBuffer locations = headers.encodeLocations();
     int directoryChecksum = IndexDirectory.computeChecksum(index, run.summary.blockCount());
     int indexOffset = run.summary.dataBytes();
     int locationsOffset = (indexOffset + index.limit() + Long.BYTES - 1) & -Long.BYTES;
@@ -176,7 +167,6 @@ final class RunBuffer {
         () -> {
           ensureCapacity(pool.roundUp(byteCount));
           memory.bytes.extend(byteCount);
-          memory.sorted = sorted;
           memory.locationsOffset = locationsOffset;
           run.indexBytes = index.limit();
           run.directoryChecksum = directoryChecksum;
@@ -186,37 +176,5 @@ final class RunBuffer {
         });
     memory.bytes.write(indexOffset, index, 0, index.limit());
     memory.bytes.write(locationsOffset, locations, 0, locations.limit());
-  }
-
-  /**
-   * Replaces the run's pages with a copy in index order, unless that leaves less than a quarter of
-   * the buffer to pushes. The disks are then the bottleneck, not the CPU. Runs with no lock held.
-   */
-  private boolean trySortBlocks(Run run, RunMemory memory, HeaderTable headers) {
-    int dataBytes = run.summary.dataBytes();
-    long pageBytes = pool.roundUp(dataBytes);
-    PagedBytes copy = new PagedBytes(pool);
-    pool.preallocate(pageBytes);
-    boolean allocated =
-        context.lock.call(
-            () -> {
-              if (getFreeBytes() - pageBytes < capacityBytes / 4) {
-                return false;
-              }
-              ensureCapacity(pageBytes);
-              copy.extend(dataBytes);
-              sortingBytes += pageBytes;
-              return true;
-            });
-    if (allocated) {
-      RunSorter.copySorted(memory.bytes, headers, copy);
-      context.lock.run(
-          () -> {
-            memory.bytes.free();
-            memory.bytes = copy;
-            sortingBytes -= pageBytes;
-          });
-    }
-    return allocated;
   }
 }

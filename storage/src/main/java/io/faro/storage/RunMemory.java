@@ -1,25 +1,18 @@
 package io.faro.storage;
 
 import io.faro.storage.buffer.PagedBytes;
-import io.faro.storage.format.RunSummary;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's pages: its blocks and, once it is indexed, its index. If the blocks are not sorted, the
- * location of each entry's block follows. Guarded by the store lock.
+ * A run's pages: its blocks and, once it is indexed, its index and the location of each entry's
+ * block. Guarded by the store lock.
  */
 final class RunMemory {
+  final PagedBytes bytes;
   final long createdNanos;
-
-  /** Indexing may replace it. */
-  PagedBytes bytes;
-
-  /** Whether the blocks are in index order, so that the index has their offsets. */
-  boolean sorted;
-
   int locationsOffset;
 
   /** One for the run itself, and one for each append, read or write that uses the pages. */
@@ -47,34 +40,17 @@ final class RunMemory {
     void accept(int offset, int length) throws IOException;
   }
 
-  /** Passes all blocks to {@code consumer} in index order, joining those that are adjacent. */
-  void forEachExtent(RunSummary summary, ExtentConsumer consumer) throws IOException {
-    if (sorted) {
-      consumer.accept(0, summary.dataBytes());
-    } else {
-      joinExtents(this::getLocation, summary.blockCount(), consumer);
-    }
-  }
-
-  /** Passes the selected blocks to {@code consumer}, joining those that are adjacent. */
-  void forEachExtent(Selection selection, ExtentConsumer consumer) throws IOException {
-    joinExtents(
-        sorted ? selection::getDataRange : index -> getLocation(selection.getEntryIndex(index)),
-        selection.size(),
-        consumer);
-  }
-
-  private long getLocation(int entryIndex) {
-    return bytes.getLong(locationsOffset + entryIndex * Long.BYTES);
-  }
-
-  /** {@code locations} maps an index to an offset in the high half and a length in the low half. */
-  private static void joinExtents(IntToLongFunction locations, int count, ExtentConsumer consumer)
+  /**
+   * Passes the blocks of some entries to {@code consumer}, joining those that are adjacent.
+   *
+   * @param entries maps 0 to {@code count - 1} to entry indexes
+   */
+  void forEachExtent(IntUnaryOperator entries, int count, ExtentConsumer consumer)
       throws IOException {
     int start = 0;
     int end = 0;
     for (int index = 0; index < count; index++) {
-      long location = locations.applyAsLong(index);
+      long location = bytes.getLong(locationsOffset + entries.applyAsInt(index) * Long.BYTES);
       int offset = (int) (location >>> Integer.SIZE);
       if (offset != end) {
         consumer.accept(start, end - start);

@@ -58,7 +58,10 @@ final class SegmentWriter {
   private void appendBuffered(RunDescriptor run, RunMemory memory) throws IOException {
     ByteSource pages = memory.bytes::read;
     append(pages, run.summary().dataBytes(), run.indexBytes());
-    memory.forEachExtent(run.summary(), (offset, length) -> append(pages, offset, length));
+    memory.forEachExtent(
+        entry -> entry,
+        run.summary().blockCount(),
+        (offset, length) -> append(pages, offset, length));
   }
 
   /** The index and the blocks are copied unverified, and keep their checksums. */

@@ -90,11 +90,6 @@ final class Selection {
     return (int) (rows[index * ROW_LENGTH + OFFSET_AND_LENGTH] & (LAST_FLAG - 1));
   }
 
-  /** Returns the data offset in the high half, and the block length in the low half. */
-  long getDataRange(int index) {
-    return rows[index * ROW_LENGTH + OFFSET_AND_LENGTH] & ~LAST_FLAG;
-  }
-
   int getByteCount() {
     int byteCount = 0;
     for (int index = 0; index < size; index++) {

@@ -12,8 +12,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ReadTest extends StoreFixture {
   @Test
@@ -25,29 +23,6 @@ class ReadTest extends StoreFixture {
     append(SHUFFLE, expected);
 
     assertBlocks(readAll(SHUFFLE), expected);
-    restart();
-    assertBlocks(readAll(SHUFFLE), expected);
-  }
-
-  /** The smaller buffer has no space for a sorted copy of the run. */
-  @ParameterizedTest
-  @ValueSource(ints = {1 << 20, 16 << 20})
-  void readsSmallBlocksWithAndWithoutSortedCopy(int capacityBytes) {
-    bufferBytes = capacityBytes;
-    runBytes = 1 << 20;
-    open();
-    List<Block> expected = new ArrayList<>(appendAttempts(SHUFFLE, 20, 20));
-    expected.addAll(appendAttempts(SHUFFLE, 0, 20));
-
-    assertBlocks(readAll(SHUFFLE), expected);
-    assertBlocks(
-        read(SHUFFLE, List.of(7, 9), AttemptSet.of(3, 4, 25), 1000),
-        expected.stream()
-            .filter(block -> block.partition() == 7 || block.partition() == 8)
-            .filter(block -> List.of(3L, 4L, 25L).contains(block.attemptId()))
-            .toList());
-    store.flushAll().join();
-    waitUntil(() -> store.getAvailableBytes() == capacityBytes);
     restart();
     assertBlocks(readAll(SHUFFLE), expected);
   }

@@ -22,20 +22,17 @@ public final class HeaderTable {
   private static final int MAX_DIGIT_BITS = 11;
 
   private final RunSummary summary;
-
-  /** In arrival order until {@link #sort}, and then in index order. */
-  private long[] rows;
-
+  private final long[] rows;
   private long[] keys;
   private long[] scratchKeys;
   private int size;
   private int sequenceMask;
 
-  HeaderTable(RunSummary summary) {
+  HeaderTable(RunSummary summary, int capacity) {
     this.summary = summary;
-    rows = new long[summary.blockCount() * ROW_LENGTH];
-    keys = new long[summary.blockCount()];
-    scratchKeys = new long[summary.blockCount()];
+    rows = new long[capacity * ROW_LENGTH];
+    keys = new long[capacity];
+    scratchKeys = new long[capacity];
   }
 
   /** Returns the offset and the length of each block in the buffer. */
@@ -61,19 +58,12 @@ public final class HeaderTable {
     return encoder.finish();
   }
 
-  /**
-   * Returns a value for each block in arrival order: its offset among the sorted blocks in the high
-   * half, and its length in the low half.
-   */
-  long[] computeSortedLocations() {
-    long[] locations = scratchKeys;
-    long offset = 0;
-    for (int index = 0; index < size; index++) {
-      int length = getLength(index);
-      locations[getArrivalIndex(index)] = offset << Integer.SIZE | length;
-      offset += length;
-    }
-    return locations;
+  int size() {
+    return size;
+  }
+
+  void clear() {
+    size = 0;
   }
 
   /** Adds the header at {@code headerOffset} of {@code source}, for a block at {@code offset}. */
@@ -92,6 +82,14 @@ public final class HeaderTable {
     size++;
   }
 
+  int getOffset(int index) {
+    return (int) (getField(index, LOCATION) >>> Integer.SIZE);
+  }
+
+  int getLength(int index) {
+    return (int) (getField(index, LOCATION) & (LAST_FLAG - 1));
+  }
+
   /** Sorts into index order. */
   void sort() {
     sortBy(PARTITION_AND_SEQUENCE, 0, 0, countBits(sequenceMask));
@@ -104,19 +102,6 @@ public final class HeaderTable {
         (long) summary.minPartition() << Integer.SIZE,
         Integer.SIZE,
         countBits(summary.maxPartition() - summary.minPartition()));
-    reorderRows();
-  }
-
-  /** A loop with no other work overlaps its cache misses, and later passes are sequential. */
-  private void reorderRows() {
-    long[] sortedRows = new long[rows.length];
-    for (int index = 0; index < size; index++) {
-      int row = getArrivalIndex(index) * ROW_LENGTH;
-      for (int field = 0; field < ROW_LENGTH; field++) {
-        sortedRows[index * ROW_LENGTH + field] = rows[row + field];
-      }
-    }
-    rows = sortedRows;
   }
 
   /** A stable radix sort by {@code bitCount} bits, from {@code shift}, of a field less its base. */
@@ -126,9 +111,8 @@ public final class HeaderTable {
     }
     long mask = (1L << bitCount) - 1;
     for (int index = 0; index < size; index++) {
-      int arrivalIndex = getArrivalIndex(index);
-      long value = ((getField(arrivalIndex, field) - base) >>> shift) & mask;
-      keys[index] = value << ROW_BITS | arrivalIndex;
+      long value = ((getField(index, field) - base) >>> shift) & mask;
+      keys[index] = value << ROW_BITS | (keys[index] & (RunSummary.MAX_BLOCKS - 1));
     }
     int digitBits = Math.min(bitCount, MAX_DIGIT_BITS);
     for (int sortedBits = 0; sortedBits < bitCount; sortedBits += digitBits) {
@@ -154,16 +138,8 @@ public final class HeaderTable {
     scratchKeys = unsorted;
   }
 
-  private int getArrivalIndex(int index) {
-    return (int) keys[index] & (RunSummary.MAX_BLOCKS - 1);
-  }
-
-  private int getLength(int index) {
-    return (int) (getField(index, LOCATION) & (LAST_FLAG - 1));
-  }
-
   private long getField(int index, int field) {
-    return rows[index * ROW_LENGTH + field];
+    return rows[((int) keys[index] & (RunSummary.MAX_BLOCKS - 1)) * ROW_LENGTH + field];
   }
 
   private static int countBits(long value) {

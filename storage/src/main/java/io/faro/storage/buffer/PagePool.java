@@ -38,17 +38,23 @@ public final class PagePool {
   }
 
   /**
-   * Adds the slabs that would soon be needed for {@code byteCount} bytes. Zeroing a slab takes
+   * Adds a slab if it would soon be needed for {@code byteCount} bytes. Zeroing a slab takes
    * milliseconds, so call this with no lock held.
    */
   public void preallocate(long byteCount) {
-    while (reserveSlab(byteCount)) {
-      try {
-        addSlab(ByteBuffer.allocateDirect((int) getSlabBytes()));
-      } finally {
-        synchronized (this) {
-          pendingSlabCount--;
-        }
+    synchronized (this) {
+      long spareBytes = ((long) freePageCount << pageShift) + pendingSlabCount * getSlabBytes();
+      if (spareBytes >= byteCount + getSlabBytes() / 2
+          || (slabs.length + pendingSlabCount) * getSlabBytes() >= capacityBytes) {
+        return;
+      }
+      pendingSlabCount++;
+    }
+    try {
+      addSlab(ByteBuffer.allocateDirect((int) getSlabBytes()));
+    } finally {
+      synchronized (this) {
+        pendingSlabCount--;
       }
     }
   }
@@ -87,17 +93,6 @@ public final class PagePool {
 
   int getSlabOffset(int page) {
     return (page & ((1 << slabShift) - 1)) << pageShift;
-  }
-
-  /** Counts one more slab as pending, if {@code byteCount} needs it and the capacity allows it. */
-  private synchronized boolean reserveSlab(long byteCount) {
-    long spareBytes = ((long) freePageCount << pageShift) + pendingSlabCount * getSlabBytes();
-    if (spareBytes >= byteCount + getSlabBytes() / 2
-        || (slabs.length + pendingSlabCount) * getSlabBytes() >= capacityBytes) {
-      return false;
-    }
-    pendingSlabCount++;
-    return true;
   }
 
   private long getSlabBytes() {

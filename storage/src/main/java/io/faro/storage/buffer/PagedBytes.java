@@ -77,22 +77,6 @@ public final class PagedBytes {
     }
   }
 
-  /** Copies {@code length} bytes from {@code offset} to another sequence. */
-  void copyTo(int offset, PagedBytes destination, int destinationOffset, int length) {
-    int[] table = pages;
-    for (int copied = 0; copied < length; ) {
-      int page = table[(offset + copied) >>> pageShift];
-      int pageOffset = (offset + copied) & pageMask;
-      int byteCount = Math.min(length - copied, pageMask + 1 - pageOffset);
-      destination.write(
-          destinationOffset + copied,
-          pool.getSlab(page),
-          pool.getSlabOffset(page) + pageOffset,
-          byteCount);
-      copied += byteCount;
-    }
-  }
-
   /** Returns the value at {@code offset}, which is a multiple of 8. */
   public long getLong(int offset) {
     int page = pages[offset >>> pageShift];
