@@ -23,6 +23,16 @@ with OpenJDK 17. No run had a wrong answer, a failed job or a recomputed map.
 | `throughput --shape small` | `job_time_p50_s` | 0.013 | 0.013 |
 | `recovery` | `planned_recovery_s`, `crash_recovery_s` | 0.96, 1.35 | |
 
+The tag itself, with the later warm-up counts, as medians of three executions:
+
+| `throughput --shape` | `gb_per_s` | `server_cpu_s_per_gb` | `client_cpu_s_per_gb` | `job_time_p50_s` |
+|---|---|---|---|---|
+| `large` | 1.04 | 5.3 | 3.8 | 2.18 |
+| `tiny` | 0.34 | 7.9 | 6.5 | 1.96 |
+| `small` | 0.43 | 9.4 | 3.2 | 0.013 |
+
+[data-path.md](data-path.md) has each execution, beside a later commit that is no faster.
+
 ## Comparing with it
 
 The baseline's `throughput` has 1 warm-up run for `large` and 3 for `tiny`; later versions have 4 and 5. Server CPU keeps

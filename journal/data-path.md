@@ -1,13 +1,36 @@
 # The CPU cost of the data path
 
 The targets are 1.5 server CPU-s/GB for `bin/faro-bench throughput --shape large` and 2.5 for
-`--shape tiny`. **Both are missed, by a factor of about four.** This note has the roofline, the
+`--shape tiny`. **Both are missed, at 4.9 and 7.4.** This note has the roofline, the
 profiles, and the attempts. None of these attempts was kept; the earlier gains are in
 [storage-performance.md](storage-performance.md) and [transport.md](transport.md).
 
 Two 32-core virtual machines were used. **A** is an AMD EPYC of family 25 that ran nothing else, though
-its host had other tenants. **B** is an AMD EPYC of family 26 at a load average of 60 to 350. Figures are
+its host had other tenants; each experiment had a new instance, whose CPU family was checked only for
+the roofline. **B** is an AMD EPYC of family 26 at a load average of 60 to 350. Figures are
 from A unless marked, on JDK 17, with default durability, checksums and authentication.
+
+## Result
+
+The tag `baseline` and commit `b1d8c4b`, alternately, three times each, without a profiler. The baseline
+was given the same number of warm-up runs. No run had a wrong answer or a failed job.
+
+| Shape | Field | `baseline` | `b1d8c4b` |
+|---|---|---|---|
+| `large` | Server CPU-s/GB | 4.54, 5.29, 5.39 | 4.56, 4.87, 5.23 |
+| | ... in the first run of new JVMs | 12.2, 10.0, 10.0 | 9.4, 9.6, 9.6 |
+| | Client CPU-s/GB | 3.76, 3.83, 3.62 | 3.67, 3.57, 3.69 |
+| | GB/s with the final flush | 1.33, 1.04, 1.04 | 1.16, 1.11, 1.14 |
+| | Job time, s | 2.18, 2.07, 2.47 | 2.45, 2.37, 2.42 |
+| `tiny` | Server CPU-s/GB | 8.04, 7.95, 7.32 | 7.22, 7.41, 8.13 |
+| | ... in the first run of new JVMs | 46, 36, 35 | 36, 37, 40 |
+| | Client CPU-s/GB | 6.52, 6.48, 6.28 | 6.35, 6.29, 7.06 |
+| | GB/s with the final flush | 0.34, 0.35, 0.34 | 0.37, 0.35, 0.32 |
+| | Job time, s | 2.25, 1.92, 1.96 | 1.86, 1.87, 2.06 |
+| `small` | Job time, ms | 13.9, 13.3, 13.5 | 13.1, 13.5, 14.0 |
+
+After the warm-up, the ranges overlap in every row: there is no gain over the baseline, which already had
+the window sort. The figures below are higher, because they were taken with a profiler attached.
 
 ## Roofline
 
@@ -28,7 +51,8 @@ step, with 2 MiB transfers and 256 MiB of memory for each thread. CPU-s/GB, rang
 I had expected a copy to cost the same at any concurrency. It costs three times as much with 16 threads,
 presumably because they wait for the same memory, and waiting counts as CPU time. The benchmark runs 16
 tasks and six servers on one machine, so its roofline is twice the target for large blocks, and above
-the target for tiny ones. With `--task-slots 4 --clients 1`, `large` took 4.1 instead of 6.0.
+the target for tiny ones. With `--task-slots 4 --clients 1`, `large` took 4.1 instead of 6.0
+(both with the profiler, on different instances).
 
 ## Profiles
 
