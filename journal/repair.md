@@ -34,3 +34,11 @@ during the restart is repaired, and a plain restart sends no index request.
 If the flushes of both holders fail, each sees the other's copy in memory and could exit. A server that
 is leaving therefore counts a peer's copy only if the peer is still serving after it listed the block:
 that peer's own stop comes later, and will not count on this server.
+
+## A server that is still writing its identity
+
+On two busy cores, the test that refills an emptied server once found that server empty. A new server's
+repair epoch rises at its registration, a few milliseconds before it serves, and a repair that starts in
+that interval skips it for the next candidate. That is the probable cause, read from the code. The blocks
+then still have two copies, so the system is unchanged. The test keeps its assertions, and now publishes
+the cluster map only after the server is ready.

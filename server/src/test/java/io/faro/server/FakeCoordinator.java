@@ -32,6 +32,7 @@ final class FakeCoordinator implements AutoCloseable {
   private final RpcServer server;
   private final Address address;
   private long mapVersion;
+  private boolean mapWithheld;
   private boolean servesOtherCluster;
   private int refusalCount;
 
@@ -51,6 +52,12 @@ final class FakeCoordinator implements AutoCloseable {
   /** Sets the fields that every later heartbeat response to {@code serverId} carries. */
   synchronized void setOrders(int serverId, HeartbeatResponse.Builder response) {
     orders.put(serverId, response.build());
+    requestHeartbeats();
+  }
+
+  /** While set, servers learn of no change to the cluster map. */
+  synchronized void setMapWithheld(boolean withheld) {
+    mapWithheld = withheld;
     requestHeartbeats();
   }
 
@@ -131,7 +138,8 @@ final class FakeCoordinator implements AutoCloseable {
     call.respond(
         orders.getOrDefault(serverId, HeartbeatResponse.getDefaultInstance()).toBuilder()
             .setMemberList(
-                ProtoConversions.encodeClusterMap(new ClusterMap(mapVersion, members.values())))
+                ProtoConversions.encodeClusterMap(
+                    mapWithheld ? ClusterMap.EMPTY : new ClusterMap(mapVersion, members.values())))
             .setSendInventory(true)
             .build());
   }

@@ -36,7 +36,10 @@ class RepairTest extends ClusterFixture {
     }
 
     cluster.crash(2);
+    // A repair that starts before server 2 has written its identity correctly uses server 3.
+    coordinator.setMapWithheld(true);
     cluster.start(2, directory.resolve("empty"));
+    coordinator.setMapWithheld(false);
     waitUntilReplicated(1);
 
     assertThat(cluster.connect(2).readAttempts()).hasSize(20);

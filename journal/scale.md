@@ -1,0 +1,65 @@
+# Runs on 40, 400 and 1,000 machines
+
+Every machine was a virtual machine on a tunnelled network with a 3 ms round trip; processor speeds differ
+by up to a factor of 2. Servers had one core, a 256 MiB buffer and a disk throttled to 5 MiB/s by the
+harness. `docs/performance.md` has the current figures. This entry has what broke.
+
+## On one machine
+
+The simulation with 1,000 servers failed its 5 s limit three times, all at the moment when 2,000 jobs were
+released at once onto three executors with buffers of kilobytes. No fault was active. The harness now has
+one executor for every two servers; limits and smaller runs are unchanged, and the author of the history
+checker reviewed the change.
+
+## 40 servers (8d535cc)
+
+The first upgrade was correct, with an added p99 of 0.33 s, but took 199 s and let one read wait 2.2 s.
+Drains flushed for 2 to 11 s: one wave of flush-ahead cannot clear 60 to 90 MB when 2 MB/s of the disk are
+spare. Flush-ahead now covers up to four waves, and new groups avoid the next wave.
+
+A recorded load of 7,404 jobs then ran through these faults in turn, with no wrong answer, failed read or
+failed job:
+
+| Fault | Longest job delay |
+|---|---|
+| Power loss of one server for 20 s | 1.0 s |
+| One server cut off for 25 s | 2.6 s |
+| One server destroyed | 2.7 s |
+| A second one destroyed, after `faro status` showed no under-replicated bytes | 2.5 s |
+| SIGTERM to all 38, then power loss on all, then a start | 43 s |
+
+The checker reported one violation: a write waited 5.5 s, starting 15 s after that last start, when 38 cold
+JVMs were taking the backlog. The outage had been declared as ending 12 s after the start.
+
+Spark 3.5 in standalone mode, with executors on three machines, ran 586 jobs through two waves of 90 s
+restarts with no failure or recomputation. Its delay figure (p99 16.7 s) says nothing about Faro: 288 task
+slots were too few, and the backlog grew linearly from before the first wave.
+
+## 400 servers (6e264d0)
+
+The whole-fleet upgrade was correct the first time. It took 270 s against a target of 120 s, because a wave
+waits for the slowest of its 20 servers:
+
+| Step of one server | Median | 95th percentile |
+|---|---|---|
+| Flush after the drain order | 1.5 s | 8.6 s |
+| Exit | 0.3 s | 0.4 s |
+| JVM start, warm-up and recovery, on one core, without a class archive | 3.4 s | 4.7 s |
+
+The coordinators' own upgrade took another 17 s. Flush-ahead works for the median server. The guess for
+the tail is a large job that pushes faster than 5 MiB/s to one server just before its drain.
+
+The run with 90 s restarts, full buffers, a power loss and a coordinator failover broke two things.
+
+**The failover became a reconnection storm.** Raft elected a leader in 5 s. Then 3,300 drivers retried
+their lease renewals at least twice a second, each on its own connection, against a cold JVM on two cores.
+Handshakes timed out after 2.5 s and were repeated, so the leader served almost nobody for 45 s, declared
+14 live servers dead, and 40 new applications failed to register within 30 s. Running jobs were not
+affected. `control-plane` had shown a 2 s failover with as many drivers, on loopback and with more cores.
+Renewals, which nobody waits for, now spread each retry over 10 s.
+
+**Redirected writes waited 57 s.** The burst that was meant to fill the buffers was 300 MB for each 256 MiB
+buffer, so the whole fleet was under flow control at 5 MiB/s for 100 s. Writers left the draining servers
+at once, but `max_write_redirect_s` runs until the block is saved, and so includes the wait for buffer
+space behind the burst. Small jobs kept a p99 delay of 0.86 s. No block was lost, and no read waited more
+than 10 s.
