@@ -63,3 +63,25 @@ buffer, so the whole fleet was under flow control at 5 MiB/s for 100 s. Writers 
 at once, but `max_write_redirect_s` runs until the block is saved, and so includes the wait for buffer
 space behind the burst. Small jobs kept a p99 delay of 0.86 s. No block was lost, and no read waited more
 than 10 s.
+
+## 400 servers again (6064e0f)
+
+Two of the 40 load machines had been lost, so this run had 95% of the peak load. With renewals spread out,
+the same power loss of the leader failed no registration among 4,840 recorded jobs, and three waves of 90 s
+restarts added a p99 delay of 0.11 s.
+
+This run does not replace the full-buffer result. Its burst was 180 MB for each buffer, the fleet peaked at
+72% dirty, and the first wave started only after the burst had been read. The burst alone, before any wave,
+delayed three recorded reads by 5.1 to 8.0 s, which the checker reports as violations. One group reached a
+fourth server.
+
+Redirected slices have since moved to the front of the client's queue (5c27870). That is not measured. Still
+to do: give them priority in the server's credit queue, and repeat the wave with full buffers at this size.
+
+## A mistake in the harness
+
+Local clusters chose ports below 32,768, assuming that the ephemeral range starts there. On these machines it
+is 16,384 to 32,767, so two runs with 90 s restarts failed when a client socket took a stopped server's port.
+The quick remedy, reserving that range, left no ephemeral port at all. It ended a `faults` run after 100
+faults without a verdict, and an upgrade through Spark with 90 s restarts in wave 15. Local clusters now read
+the host's range.
