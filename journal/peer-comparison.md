@@ -1,0 +1,65 @@
+# Measuring beside Celeborn
+
+The targets are relative to Celeborn 0.7.0, so they need both systems on one machine under the same load.
+[docs/comparison.md](../docs/comparison.md) has the settings, commands and conclusions. This entry has every run.
+
+## Method
+
+- Each system ran with its load in its own network namespace, because Celeborn's data ports bind the wildcard address.
+- A fresh start and warm-up for each run did not fit the time available. So all systems of a row stayed up, and
+  `--before-run-command` made them take turns: Faro, Celeborn, built-in. The three runs share one set of processes.
+- Celeborn's stream does not identify maps, so the adapter copies each block behind an 8-byte header: one copy that Faro's
+  load does not make. It sends blocks of 64 KiB or more whole with `pushData` and the rest with `mergeData`, over 4 clients.
+- Faro's disk throttle is inside its servers and cannot apply to Celeborn. The restart runs therefore throttle neither.
+- The built-in shuffle took 12.5 s for 200 MB in a trial with 200 partitions, where it writes one file per map and partition.
+  Its measured runs set `spark.shuffle.sort.bypassMergeThreshold=0`.
+
+## Throughput
+
+Faro at `24da757`; no later gain was measured. Each entry is seconds/server CPU-s/client CPU-s @load average. Faro's
+seconds include its final flush.
+
+| Shape | Client | System | Warm-up runs | Measured runs |
+|---|---|---|---|---|
+| `large` | Java | Faro | 10.4/45/28 @48, 6.9/26/18 @56, 7.2/40/15 @46, 7.4/29/15 @50 | 7.3/22/15 @49, 7.6/19/14 @45, 7.7/19/15 @39 |
+| `large` | Java | Celeborn | 8.4/143/37 @54, 3.5/57/19 @49, 2.7/36/15 @45, 3.3/38/13 @48 | 3.0/33/14 @45, 3.2/36/15 @40, 3.0/34/14 @36 |
+| `large` | Spark | Faro | 8.7/38/55 @23, 7.8/39/29 @33, 7.8/23/29 @30, 8.1/23/31 @32 | 8.3/29/29 @34, 7.8/20/29 @31, 8.1/18/28 @40 |
+| `large` | Spark | Celeborn | 8.6/152/62 @24, 4.1/39/36 @33, 4.3/41/34 @29, 4.3/39/34 @30 | 4.2/37/33 @33, 5.1/40/34 @31, 4.9/39/34 @47 |
+| `large` | Spark | Built-in | 3.0/0/47 @34, 2.0/0/30 @33, 2.6/0/31 @32, 2.4/0/32 @35 | 2.2/0/31 @32, 2.1/0/30 @40, 2.8/0/35 @49 |
+| `tiny` | Java | Faro | 7.8/52/42 @39, 6.9/38/18 @38, 4.9/22/14 @35, 6.0/16/14 @32, 4.6/12/12 @26 | 4.2/12/11 @24, 4.6/11/11 @21, 4.7/10/12 @21 |
+| `tiny` | Java | Celeborn | 14.4/160/75 @36, 5.9/63/34 @36, 6.7/61/31 @33, 5.9/51/32 @30, 5.2/49/25 @25 | 5.0/49/25 @24, 5.0/47/24 @21, 4.7/45/24 @20 |
+| `tiny` | Spark | Faro | 12.0/32/67 @113, 6.8/23/39 @184, 5.6/16/28 @166, 5.2/11/28 @120, 5.1/9/25 @112 | 5.8/9/24 @136, 5.2/9/24 @140, 4.3/7/22 @144 |
+| `tiny` | Spark | Celeborn | 16.5/139/111 @128, 9.2/55/80 @187, 7.1/48/57 @155, 7.9/49/60 @116, 6.8/38/51 @117 | 6.3/35/50 @141, 5.7/35/44 @138, 5.3/30/39 @143 |
+| `tiny` | Spark | Built-in | 35.7/0/345 @156, 32.8/0/342 @185, 30.3/0/333 @149, 30.3/0/323 @110, 28.5/0/314 @122 | Stopped |
+| `small` | Java | Faro | 5.6/17/11 @142, 6.4/12/9 @151, 5.7/10/5 @162 | 7.7/10/5 @197, 8.0/12/4 @263, 8.8/14/4 @258 |
+| `small` | Java | Celeborn | 27.6/83/38 @143, 24.9/47/17 @152, 28.8/43/15 @188 | 39.6/38/15 @200, 31.4/28/12 @260, 29.0/32/12 @267 |
+| `small` | Spark | Faro | 10.6/17/35 @153, 19.3/16/29 @197, 27.0/18/24 @261 | 12.9/13/23 @262, 8.4/10/19 @176, 19.9/11/21 @194 |
+| `small` | Spark | Celeborn | 38.7/80/61 @152, 60.5/56/47 @197, 45.0/44/40 @275 | 33.7/30/35 @244, 36.7/28/30 @174, 43.6/41/34 @180 |
+| `small` | Spark | Built-in | 21.1/0/42 @157, 20.9/0/29 @260, 17.1/0/32 @258 | 8.9/0/23 @192, 22.4/0/23 @190, 8.3/0/24 @174 |
+
+- The built-in `tiny` series was stopped after its warm-up, to save time.
+- The two `small` series ran at the same time as each other and as Celeborn's second restart run.
+- Celeborn's `tiny` figures are about twice those of an earlier run with another load generator on an idle machine
+  (2.8 s, 25 CPU-s/GB). Faro's are about 1.5 times its own idle figures. The cause of the difference was not isolated.
+- Wrong guess: that Faro would lead on `large` with the flush included. Writing 10 GB to one disk adds about 5 s to a
+  2.7 s job, whereas Celeborn leaves its data in the page cache. `worker.commitFiles.fsync=true` would make the two
+  comparable, and was not run.
+
+## Rolling restart
+
+| Run | Faro commit | Result |
+|---|---|---|
+| Trial, Faro, 4 servers, 4 jobs/s | `729e34b` | Added p99 0.13 s, noise 1.26 s, 14 s |
+| Trial, Celeborn, 4 workers, 4 jobs/s | | The Spark JVM ran out of heap: each map task allocates a push queue of 32 MiB, and hundreds share this JVM. An artifact of local mode; later runs use a queue of 16 entries. |
+| Trial, Celeborn, 4 workers, 3 jobs/s | | A commit hung on one worker, which then took the full 480 s to exit. Some tasks failed to register their shuffle. The run timed out. Later runs limit that wait to 15 s. |
+| Both, 20 servers, 3 jobs/s | `6b11577` | Aborted at a load average of 540, with a `small` series. Faro's waves took up to 17 s, and a Celeborn start over 30 s. Later runs use 2 jobs/s and `-XX:ActiveProcessorCount=4`. |
+| Faro, seed 1 | `6b11577` | Added p99 0.36 s, noise 0.34 s, 30 s, load average 93-104 |
+| Faro, seed 2 | `6b11577` | Added p99 0.12 s, noise 0.20 s, 31 s, load average 173-198 |
+| Celeborn, seed 1 | | Added p99 312 s, noise 2.8 s, 232 s, load average 73-198. Median job time was normal for the first 75 s. Then a commit request timed out twice after 60 s, all jobs stalled, and pushes reached their 120 s timeout. |
+| Celeborn, seed 2, timeouts of 5 s | | Added p99 26 s, p50 4.9 s, noise 0.56 s, 356 s, load average 166-288. No commit request failed. |
+
+The plan was three runs each on an unsaturated machine, and that was not achieved. Besides other work, Celeborn's 20
+workers used about 7 cores and Faro's 20 servers 1 to 4 in spot samples. The 312 s is a stall and its backlog, not a
+typical delay, and the 26 s includes CPU starvation. The 5.8 s that the documentation cites is one earlier run of tuned
+Celeborn with 20 workers and 600 other Spark jobs at light load. Repeat this comparison on separate machines before
+quoting a ratio.
