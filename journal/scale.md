@@ -85,3 +85,11 @@ is 16,384 to 32,767, so two runs with 90 s restarts failed when a client socket 
 The quick remedy, reserving that range, left no ephemeral port at all. It ended a `faults` run after 100
 faults without a verdict, and an upgrade through Spark with 90 s restarts in wave 15. Local clusters now read
 the host's range.
+
+## 932 servers on 998 machines (56eb5d4)
+
+Of 1,000 machines, two had been lost and five ran other tests. The rest were 932 servers, 3 coordinators and 58
+load machines. The job rate for each server was halved and the byte rate kept. Nothing broke: 84,074 jobs, no
+wrong answer or failure, and no violation in the 3,525 recorded jobs. One server's machine was lost during the
+upgrade, unplanned, and was skipped. Some jobs were delayed by 3 to 6 s during the first six waves; the cause was
+not investigated. The repeat of the 1,000-server simulation was stopped before it had a result.
