@@ -67,3 +67,51 @@ faults of `FaultsIT` on three servers. Without a defect, both had no violation.
 | Uniffle 2684 | Paging repeats on a duplicate | `ReadTest.terminatesWhenDuplicatesSpanAPageBoundary`; `ClientReadTest.leavesAServerWhoseCursorDoesNotAdvance` |
 | Uniffle 2631 | A retried commit changes a reader's expected set | `CommitDuringReadTest` |
 | Uniffle 2284 | Assignment requests exhaust the driver | Tasks make none: `ClientLeaseTest.runsShufflesWithoutACoordinatorAndDeliversDeletionsLater`, the `split-storm` scenario; `ShuffleHandleTest.roundTripsInUnderEightyKilobytesAtAThousandServers` |
+
+## Longer runs
+
+All were on a shared 32-core machine whose load average was between 30 and 500.
+
+| Commit | Run | Faults | Jobs | Violations |
+|---|---|---|---|---|
+| `0be1048` | Seed 11, 6 servers, stopped after 39 minutes | 125 | 14,024 | 0 |
+| `51c3b4d` | Seed 12, 4 servers, stopped after 26 minutes | 86 | 9,313 | 0 |
+| `51c3b4d` | Seed 21, 30 servers, whole-domain faults, twice | 11 each | 1,324 and 1,330 | 6 and 22 delays of 5 to 8 s, nothing else |
+
+The 30 cold JVMs were short of CPU: jobs took 3 s before any fault. The same run on a quiet machine had no
+violation. In the first two rows, the longest delay of a replicated job by a crash, pause or partition
+was 3.0 s. No uninterrupted hour of `faults` has a verdict.
+
+## Final audit of `0245e99`
+
+Wire format 1, disk format 1. `faults` ran with seeds 101, 102 and 103: 90 faults of 30 kinds, 17,274
+jobs, 94,208 attempts and 69,438 complete reads. The three clusters had eight cores and the lowest
+priority, at a load average near 180. The simulation ran 2,000 new seeds, from 500,001, with 60,512 jobs.
+
+| Promise | Violations in `faults` | In the simulation |
+|---|---|---|
+| Saved means two memory copies or one disk copy | 0 | 0 |
+| One saved attempt of each map commits | 0 | 0 |
+| Saved blocks survive one failed domain and any planned restart | 0 | 0 |
+| Each committed byte is read exactly once | 0 | 0 |
+| No uncommitted or foreign data is read | 0 | 0 |
+| A loss is explicit and names the partition | 0 | 0 |
+| A read waits at most 120 s | 0 | 0 |
+| Writes are redirected, and jobs delayed, by at most 5 s | **256** | 0 |
+| No job fails | **310 jobs and 1 registration** | 0 |
+
+Isolation and roles are checked by `EveryMethodIT` and `RequestTest`, not by histories. Spark jobs and TLS
+were not run under these faults.
+
+**This audit is not clean.** In seeds 101 and 103, leases expired under live jobs, which deleted their
+data and failed them with an explicit error. The harness uses a `lease-timeout` of 15 s, and the first
+expiry of each run came while every server was being restarted, so that no push renewed the lease. The
+probable cause is that a failed renewal backs off for up to 10 s whatever the lease is, and that the lack
+of CPU made handshakes time out. It was not proven. The default of 10 minutes has a wide margin, but the
+option accepts 5 s. The backoff should be bounded by the renewal interval.
+
+Most logged delays came when the harness made all jobs read at once after `disk_bit_flips`. The
+registration timed out while the coordinators restarted. At normal priority and a load average near 30,
+the kinds `disk_bit_flips`, `all_servers_bit_flips` and `all_coordinators_kill` had no violation with
+seeds 101 and 102 (749 jobs). That is a shorter run under other conditions, and does not replace a repeat
+of the audit on a quiet machine.
