@@ -23,7 +23,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class CoordinatorClient implements AutoCloseable {
   private static final int MAX_ADDRESSES = 16;
   private static final long MAX_BACKOFF_MILLIS = 500;
-  private static final long MAX_BACKGROUND_BACKOFF_MILLIS = 10_000;
 
   private final Platform platform;
   private final EventLoop loop;
@@ -50,17 +49,17 @@ public final class CoordinatorClient implements AutoCloseable {
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       Method<Q, R> method, Q request, Duration timeout) {
-    return new RetriedCall<>(method, request, timeout, false).start();
+    return new RetriedCall<>(method, request, timeout, Duration.ZERO).start();
   }
 
   /**
-   * As {@link #call}, for a request that nobody waits for. It spreads each retry over seconds,
-   * because thousands of drivers that reconnect at once keep a new leader from serving any of them
-   * (journal/scale.md).
+   * As {@link #call}, for a request that nobody waits for. It spreads each retry over {@code
+   * maxBackoff}, because thousands of drivers that reconnect at once keep a new leader from serving
+   * any of them (journal/scale.md).
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callInBackground(
-      Method<Q, R> method, Q request, Duration timeout) {
-    return new RetriedCall<>(method, request, timeout, true).start();
+      Method<Q, R> method, Q request, Duration timeout, Duration maxBackoff) {
+    return new RetriedCall<>(method, request, timeout, maxBackoff).start();
   }
 
   /** Returns the address that the next call tries first. */
@@ -107,13 +106,16 @@ public final class CoordinatorClient implements AutoCloseable {
     final Method<Q, R> method;
     final Q request;
     final Duration timeout;
-    final boolean background;
+
+    /** Zero unless it is a background call. */
+    final Duration backgroundBackoff;
+
     final long deadlineNanos;
     final CompletableFuture<R> result = new CompletableFuture<>();
     int failureCount;
 
-    RetriedCall(Method<Q, R> method, Q request, Duration timeout, boolean background) {
-      this.background = background;
+    RetriedCall(Method<Q, R> method, Q request, Duration timeout, Duration backgroundBackoff) {
+      this.backgroundBackoff = backgroundBackoff;
       this.method = method;
       this.request = request;
       this.timeout = timeout;
@@ -159,8 +161,8 @@ public final class CoordinatorClient implements AutoCloseable {
 
     /** Returns no delay until each coordinator has been tried, then a growing, jittered one. */
     Duration computeBackoff(RpcException failure) {
-      if (background && failure.getError().getLeaderAddress().isEmpty()) {
-        return Duration.ofMillis(platform.getRandom().nextLong(MAX_BACKGROUND_BACKOFF_MILLIS));
+      if (!backgroundBackoff.isZero() && failure.getError().getLeaderAddress().isEmpty()) {
+        return Duration.ofNanos(platform.getRandom().nextLong(backgroundBackoff.toNanos()));
       }
       long limitMillis = Math.min(MAX_BACKOFF_MILLIS, 25L * (++failureCount - addresses.size()));
       return Duration.ofMillis(

@@ -275,7 +275,7 @@ public final class LeasedApplication implements Application {
             .build();
     runOnCompletion(
         coordinators.callInBackground(
-            Methods.RENEW_LEASE, request, context.settings().requestTimeout()),
+            Methods.RENEW_LEASE, request, context.settings().requestTimeout(), renewInterval),
         (lease, failure) -> {
           renewing = false;
           if (stopReason != null) {
