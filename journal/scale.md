@@ -56,7 +56,8 @@ their lease renewals at least twice a second, each on its own connection, agains
 Handshakes timed out after 2.5 s and were repeated, so the leader served almost nobody for 45 s, declared
 14 live servers dead, and 40 new applications failed to register within 30 s. Running jobs were not
 affected. `control-plane` had shown a 2 s failover with as many drivers, on loopback and with more cores.
-Renewals, which nobody waits for, now spread each retry over 10 s.
+Renewals, which nobody waits for, then spread each retry over 10 s. That let a 15 s lease expire
+(`audit.md`), so the spread is now the renewal interval. The run below used 10 s, and was not repeated.
 
 **Redirected writes waited 57 s.** The burst that was meant to fill the buffers was 300 MB for each 256 MiB
 buffer, so the whole fleet was under flow control at 5 MiB/s for 100 s. Writers left the draining servers
