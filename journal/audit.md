@@ -115,3 +115,20 @@ registration timed out while the coordinators restarted. At normal priority and 
 the kinds `disk_bit_flips`, `all_servers_bit_flips` and `all_coordinators_kill` had no violation with
 seeds 101 and 102 (749 jobs). That is a shorter run under other conditions, and does not replace a repeat
 of the audit on a quiet machine.
+
+## After the audit
+
+`0c93e37` bounds the backoff of a failed renewal by the renewal interval, which is at most a quarter of the lease.
+These runs used the same checker, but the author of that fix started them. The audit's CPU starvation was not
+reproduced, so they do not prove the cause of its lease expiries.
+
+| Commit | Run | Machine | Violations |
+|---|---|---|---|
+| `0c93e37` | `faults`, seeds 101 to 103: 90 faults, 8,342 jobs | 32 cores, beside one build | 0 |
+| `56eb5d4` | `faults`, seeds 111 to 113, for 25, 18 and 25 minutes: 271 faults, 24,817 jobs | 8 idle cores each | 0 |
+| `56eb5d4` | Simulation, 10,000 seeds from 20,001 | | 0 |
+| `6064e0f` | Simulation, 10,000 seeds from 1 | | 0 |
+| `6e264d0` | Simulation, 10,000 seeds from 1 | | 9, all delays of 5.0 to 7.5 s (`transport.md`) |
+| `6e264d0` | Simulation, a power loss before each disk operation: 1,692 runs | | 0 |
+
+In seeds 111 to 113, a crash, pause, partition or hung disk of one server delayed a replicated job by at most 2.5 s.

@@ -48,7 +48,7 @@ The prefix now has its own checksum.
 
 ## The silence timeout
 
-It was 2.5 s, half of the 5 s guarantee. Of 10,000 simulation seeds, three delayed a job by 5.0 to 5.5 s
+It was 2.5 s, half of the 5 s guarantee. The first three failures in 10,000 simulation seeds (nine in all) delayed a job by 5.0 to 5.5 s
 during one pause or power loss. Writers usually bypass a stalled server after 0.5 s, but not when the
 spare is congested, and each executor of a job detects the silence for itself. The timeout of an
 established connection is now 1.5 s; a handshake keeps 2.5 s. The cost is that a server that is starved
