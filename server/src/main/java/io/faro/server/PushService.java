@@ -4,6 +4,7 @@ import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.runtime.Platform;
 import io.faro.server.flow.CreditTable;
+import io.faro.server.flow.Headroom;
 import io.faro.server.flow.HotGroupDetector;
 import io.faro.server.flow.MemoryBudget;
 import io.faro.server.flow.MemoryBudget.Reservation;
@@ -36,6 +37,9 @@ final class PushService {
   /** One application may make 8/9 of the buffer dirty; the rest is headroom for the others. */
   private static final int SHARE_FACTOR = 8;
 
+  /** One part in this many of the buffer is kept for redirected pushes and small applications. */
+  private static final int RESERVE_DIVISOR = 10;
+
   private static final Duration MAX_CREDIT_WAIT = Duration.ofSeconds(10);
   private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 
@@ -46,6 +50,7 @@ final class PushService {
   private final RepairService repair;
   private final Forwarder forwarder;
   private final Counters counters;
+  private final Headroom headroom;
   private final MemoryBudget budget;
   private final CreditTable credits;
   private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
@@ -67,7 +72,9 @@ final class PushService {
     this.repair = repair;
     this.forwarder = forwarder;
     this.counters = counters;
-    this.budget = new MemoryBudget(platform, new BufferPool(), SHARE_FACTOR, MAX_CREDIT_WAIT);
+    this.headroom =
+        new Headroom(SHARE_FACTOR, store.getStatistics().bufferCapacityBytes() / RESERVE_DIVISOR);
+    this.budget = new MemoryBudget(platform, new BufferPool(), headroom, MAX_CREDIT_WAIT);
     this.credits = new CreditTable(platform, CREDIT_LIFETIME);
   }
 
@@ -88,7 +95,8 @@ final class PushService {
         reservation = null;
       }
       if (reservation == null) {
-        reservation = budget.tryReserve(request.getApplicationId(), payloadLength);
+        reservation =
+            budget.tryReserve(request.getApplicationId(), payloadLength, request.getRedirected());
       }
       if (reservation == null) {
         throw newNoCreditException(payloadLength);
@@ -115,7 +123,12 @@ final class PushService {
     }
     Session session = call.getSession();
     budget
-        .reserve(request.getApplicationId(), request.getByteCount(), 0, session::isOpen)
+        .reserve(
+            request.getApplicationId(),
+            request.getByteCount(),
+            request.getRedirected(),
+            0,
+            session::isOpen)
         .whenComplete(
             (reservation, failure) -> {
               if (failure == null) {
@@ -154,7 +167,8 @@ final class PushService {
     long capacityBytes = statistics.bufferCapacityBytes();
     long freeBytes = statistics.availableBytes() + statistics.reservedBytes();
     long neededBytes =
-        Math.min(Limits.MAX_PUSH_BYTES, capacityBytes / 4) + statistics.dirtyBytes() / SHARE_FACTOR;
+        Math.min(Limits.MAX_PUSH_BYTES, capacityBytes / 4)
+            + headroom.getRequiredFreeBytes(statistics.dirtyBytes(), false);
     return !statistics.writable()
         || (freeBytes + statistics.dirtyBytes() < capacityBytes && freeBytes < neededBytes);
   }
@@ -244,7 +258,9 @@ final class PushService {
                 forwarded -> {
                   reservation.release();
                   response.mergeFrom(forwarded);
-                  response.setCongested(!budget.isAvailable(applicationId, 2L * byteCount));
+                  response.setCongested(
+                      !budget.isAvailable(
+                          applicationId, 2L * byteCount, call.getRequest().getRedirected()));
                   return result.synced();
                 })
             .whenComplete(

@@ -8,6 +8,7 @@ import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.runtime.Platform;
+import io.faro.server.flow.Headroom;
 import io.faro.server.flow.MemoryBudget;
 import io.faro.server.flow.MemoryBudget.Reservation;
 import io.faro.storage.BlockStore;
@@ -59,7 +60,10 @@ final class ReadService {
     this.counters = counters;
     this.budget =
         new MemoryBudget(
-            platform, MemoryBudget.newFixedPool(readBufferBytes), SHARE_FACTOR, MAX_MEMORY_WAIT);
+            platform,
+            MemoryBudget.newFixedPool(readBufferBytes),
+            new Headroom(SHARE_FACTOR, 0),
+            MAX_MEMORY_WAIT);
   }
 
   void locate(Call<LocateRequest, LocateResponse> call) {
@@ -128,6 +132,7 @@ final class ReadService {
         budget.reserve(
             shuffle.applicationId(),
             maxResponseBytes + requestBytes,
+            /* urgent= */ false,
             requestBytes,
             call.getSession()::isOpen);
     reserved

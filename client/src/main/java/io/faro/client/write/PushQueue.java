@@ -18,16 +18,15 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copies that wait for one server. It batches them across attempts, limits the pushes in
- * flight, and acquires credits while the server is congested. Confined to the client's loop.
+ * The ordinary or the redirected copies that wait for one server. It batches them across attempts,
+ * limits the pushes in flight, and acquires credits while the server is congested. Confined to the
+ * client's loop.
  */
 final class PushQueue {
   /**
@@ -46,6 +45,9 @@ final class PushQueue {
   interface Listener {
     void onAcknowledged(List<Slice.Copy> copies, PushResponse response);
 
+    /** The server had no room for the copy, which must be queued again. */
+    void onRefused(Slice.Copy copy);
+
     /** The copy is not stored. {@code failure} is null if it was never sent. */
     void onFailed(Slice.Copy copy, @Nullable RpcException failure);
   }
@@ -54,11 +56,9 @@ final class PushQueue {
   private final long applicationId;
   private final ServerLink link;
   private final Listener listener;
+  private final boolean redirected;
   private final int maxPushBytes;
   private final Set<Slice.Copy> queuedCopies = new LinkedHashSet<>();
-
-  /** The queued copies that go first, because they have already waited for another server. */
-  private final Set<Slice.Copy> redirectedCopies = new LinkedHashSet<>();
 
   /** For each request in flight, the time at which it counts as stalled. */
   private final LongArrayList stallDeadlines = new LongArrayList();
@@ -72,7 +72,8 @@ final class PushQueue {
   private long stallNanos;
   private long acknowledgementNanos;
 
-  PushQueue(ServerTable servers, ServerLink link, Listener listener) {
+  PushQueue(ServerTable servers, ServerLink link, boolean redirected, Listener listener) {
+    this.redirected = redirected;
     this.context = servers.getContext();
     this.applicationId = servers.getApplicationId();
     this.link = link;
@@ -83,18 +84,16 @@ final class PushQueue {
   /** Queues {@code copy}. It is sent in a later task, together with those queued until then. */
   void add(Slice.Copy copy) {
     queuedCopies.add(copy);
-    if (copy.slice.waitCause == WaitCause.WRITE_REDIRECT) {
-      redirectedCopies.add(copy);
-    }
+    copy.redirected = redirected;
     queuedBytes += copy.slice.byteCount;
     scheduleDrain();
   }
 
-  void remove(Slice.Copy copy) {
-    if (queuedCopies.remove(copy)) {
-      redirectedCopies.remove(copy);
-      queuedBytes -= copy.slice.byteCount;
-    }
+  /** Returns whether {@code copy} was in the queue. */
+  boolean remove(Slice.Copy copy) {
+    boolean removed = queuedCopies.remove(copy);
+    queuedBytes -= removed ? copy.slice.byteCount : 0;
+    return removed;
   }
 
   long getAcknowledgementNanos() {
@@ -110,6 +109,16 @@ final class PushQueue {
       }
     }
     return nowNanos - stallNanos < SIGNAL_LIFETIME.toNanos();
+  }
+
+  /**
+   * Returns whether {@code copy} waits behind a stall, or its own push has stalled. A push that was
+   * just sent with a credit has not, however long the credit took.
+   */
+  boolean isDelayed(Slice.Copy copy) {
+    return copy.isQueued()
+        ? isStalled()
+        : context.hasElapsed(copy.sendNanos, getStallTimeout(copy.sync));
   }
 
   /** Returns whether nothing suggests that the server would delay more pushes. */
@@ -151,7 +160,11 @@ final class PushQueue {
     creditPending = true;
     link.call(
         Methods.ACQUIRE_CREDIT,
-        CreditRequest.newBuilder().setApplicationId(applicationId).setByteCount(byteCount).build(),
+        CreditRequest.newBuilder()
+            .setApplicationId(applicationId)
+            .setByteCount(byteCount)
+            .setRedirected(redirected)
+            .build(),
         credit -> {
           creditPending = false;
           finishRequest(stallDeadline);
@@ -176,6 +189,7 @@ final class PushQueue {
         PushRequest.newBuilder()
             .setApplicationId(applicationId)
             .setSync(sync)
+            .setRedirected(redirected)
             .setCreditId(creditId);
     ByteBuf[] parts = new ByteBuf[batch.size()];
     long nowNanos = context.getNanos();
@@ -196,7 +210,7 @@ final class PushQueue {
     }
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     int byteCount = payload.readableBytes();
-    long stallDeadline = startRequest(sync ? SYNC_STALL_TIMEOUT : STALL_TIMEOUT);
+    long stallDeadline = startRequest(getStallTimeout(sync));
     inFlightBytes += byteCount;
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
     link.call(
@@ -217,7 +231,7 @@ final class PushQueue {
           finishRequest(stallDeadline);
           if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
             setCongested(true);
-            batch.forEach(this::requeueCopy);
+            batch.forEach(listener::onRefused);
           } else {
             onRequestFailed(connection, batch, failure);
           }
@@ -228,13 +242,7 @@ final class PushQueue {
   private List<Slice.Copy> takeBatch(int maxBytes) {
     List<Slice.Copy> batch = new ArrayList<>();
     long byteCount = 0;
-    Iterator<Slice.Copy> copies =
-        Stream.concat(
-                redirectedCopies.stream(),
-                queuedCopies.stream().filter(copy -> !redirectedCopies.contains(copy)))
-            .iterator();
-    while (copies.hasNext()) {
-      Slice.Copy copy = copies.next();
+    for (Slice.Copy copy : queuedCopies) {
       byteCount += copy.slice.byteCount;
       if (!batch.isEmpty()
           && (byteCount > maxBytes
@@ -251,16 +259,12 @@ final class PushQueue {
   private List<Slice.Copy> takeQueuedCopies() {
     List<Slice.Copy> copies = List.copyOf(queuedCopies);
     queuedCopies.clear();
-    redirectedCopies.clear();
     queuedBytes = 0;
     return copies;
   }
 
-  private void requeueCopy(Slice.Copy copy) {
-    if (!copy.slice.done) {
-      copy.connection = null;
-      add(copy);
-    }
+  private static Duration getStallTimeout(boolean sync) {
+    return sync ? SYNC_STALL_TIMEOUT : STALL_TIMEOUT;
   }
 
   private void onRequestFailed(

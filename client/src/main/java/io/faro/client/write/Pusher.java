@@ -14,11 +14,9 @@ import io.faro.transport.proto.HotGroup;
 import io.faro.transport.proto.PushResponse;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -41,9 +39,14 @@ public final class Pusher implements PushQueue.Listener {
 
   private static final int MAX_CORRUPT_PUSHES = 5;
 
+  /** A redirect of this age may use more than three servers, to meet its limit of 5 s. */
+  private static final Duration OVERDUE_REDIRECT_AGE = Duration.ofSeconds(1);
+
+  private static final int OVERDUE_CANDIDATE_COUNT = 12;
+
   private final ClientContext context;
   private final ServerTable servers;
-  private final Map<Integer, PushQueue> queuesByServerId = new HashMap<>();
+  private final PushQueues queues;
   private final Set<Slice> unsavedSlices = new LinkedHashSet<>();
 
   /** The slices that wait for a probe or for a server's return. */
@@ -56,6 +59,7 @@ public final class Pusher implements PushQueue.Listener {
   public Pusher(ServerTable servers) {
     this.context = servers.getContext();
     this.servers = servers;
+    this.queues = new PushQueues(servers, this);
   }
 
   void submit(List<Slice> slices) {
@@ -99,6 +103,14 @@ public final class Pusher implements PushQueue.Listener {
   }
 
   @Override
+  public void onRefused(Slice.Copy copy) {
+    if (!copy.slice.done) {
+      copy.connection = null;
+      queues.add(copy);
+    }
+  }
+
+  @Override
   public void onFailed(Slice.Copy copy, @Nullable RpcException failure) {
     Slice slice = copy.slice;
     slice.copies.remove(copy);
@@ -109,7 +121,7 @@ public final class Pusher implements PushQueue.Listener {
       failAttempt(slice, copy.link + ": " + failure.getMessage());
       return;
     }
-    slice.markRedirected(copy.isQueued() ? context.getNanos() : copy.sendNanos);
+    markRedirected(slice, copy.isQueued() ? context.getNanos() : copy.sendNanos);
     advanceSlice(slice);
   }
 
@@ -145,7 +157,7 @@ public final class Pusher implements PushQueue.Listener {
     }
     blockedSlices.remove(slice);
     if (slice.copies.removeIf(Slice.Copy::isStale)) {
-      slice.markRedirected(context.getNanos());
+      markRedirected(slice, context.getNanos());
     }
     int memoryCopyCount = 0;
     boolean hasSyncCopy = false;
@@ -202,56 +214,69 @@ public final class Pusher implements PushQueue.Listener {
       newCopies.forEach(this::enqueueCopy);
     }
     if (selection.degraded()) {
-      slice.markRedirected(context.getNanos());
+      markRedirected(slice, context.getNanos());
     }
     if (selection.complete()) {
-      bypassStalledServer(slice);
+      bypassStalledServers(slice);
     } else {
       blockedSlices.add(slice);
     }
   }
 
-  /**
-   * Sends one more copy to the spare primary candidate, if a server of the slice is stalled and the
-   * spare is not. When the whole fleet is slow, no spare has headroom and nothing moves.
-   */
-  private void bypassStalledServer(Slice slice) {
-    if (slice.hedged) {
-      return;
-    }
-    for (Slice.Copy copy : slice.copies) {
-      if (!copy.acknowledged && getQueue(copy.link).isStalled()) {
-        if (copy.forwardedCopy != null && slice.copies.size() == 1) {
-          enqueueCopy(copy.forwardedCopy);
-          copy.forwardedCopy = null;
-        }
-        CandidateList candidates = servers.getCandidates(slice.placement);
-        int spareIndex = findSpare(slice, candidates);
-        if (spareIndex >= 0) {
-          slice.hedged = true;
-          if (copy.isQueued()) {
-            cancelCopy(copy);
-          } else {
-            slice.markRedirected(copy.sendNanos);
-          }
-          enqueueCopy(new Slice.Copy(slice, candidates, spareIndex, copy.sync));
-        }
-        return;
+  /** Sends a copy to a spare candidate, for each server that delays the slice. */
+  private void bypassStalledServers(Slice slice) {
+    // A queued copy that moves is replaced by one at the end of the list.
+    for (int index = slice.copies.size() - 1; index >= 0; index--) {
+      Slice.Copy copy = slice.copies.get(index);
+      if (!copy.acknowledged && queues.getQueue(copy).isDelayed(copy)) {
+        bypassServer(copy);
       }
     }
   }
 
-  private int findSpare(Slice slice, CandidateList candidates) {
-    for (int index = 0; index < candidates.getPrimaryCount(); index++) {
-      ServerLink link = candidates.getLink(index);
-      if (!slice.hasCopyInDomain(link.getDomain())) {
-        link.probeIfDue();
-        if (link.isWritable() && getQueue(link).hasHeadroom()) {
-          return index;
+  /**
+   * A slice moves once, to the spare primary candidate. When the whole fleet is slow, no spare has
+   * headroom and nothing moves. Only an overdue redirect moves again, and beyond the primaries.
+   */
+  private void bypassServer(Slice.Copy copy) {
+    Slice slice = copy.slice;
+    boolean overdue =
+        slice.isRedirected()
+            && copy.isQueued()
+            && context.hasElapsed(slice.redirectStartNanos, OVERDUE_REDIRECT_AGE);
+    if (slice.hedged && !overdue) {
+      return;
+    }
+    if (copy.forwardedCopy != null && slice.copies.size() == 1) {
+      enqueueCopy(copy.forwardedCopy);
+      copy.forwardedCopy = null;
+    }
+    CandidateList candidates = servers.getCandidates(slice.placement);
+    int spareIndex =
+        queues.findSpare(
+            slice, candidates, overdue ? OVERDUE_CANDIDATE_COUNT : candidates.getPrimaryCount());
+    if (spareIndex >= 0) {
+      slice.hedged = true;
+      if (copy.isQueued()) {
+        cancelCopy(copy);
+      } else {
+        markRedirected(slice, copy.sendNanos);
+      }
+      enqueueCopy(new Slice.Copy(slice, candidates, spareIndex, copy.sync));
+    }
+  }
+
+  /** Records that {@code slice} lost a server at {@code nanos}, and moves its queued copies. */
+  private void markRedirected(Slice slice, long nanos) {
+    if (!slice.isRedirected()) {
+      slice.waitCause = WaitCause.WRITE_REDIRECT;
+      slice.redirectStartNanos = nanos;
+      for (Slice.Copy copy : slice.copies) {
+        if (queues.remove(copy)) {
+          queues.add(copy);
         }
       }
     }
-    return -1;
   }
 
   /** Moves the group's later slices, and those that are still queued, to {@code splitLevel}. */
@@ -268,7 +293,7 @@ public final class Pusher implements PushQueue.Listener {
   }
 
   private void onServersChanged() {
-    queuesByServerId.values().forEach(PushQueue::scheduleDrain);
+    queues.scheduleDrains();
     retryBlockedSlices();
   }
 
@@ -293,8 +318,8 @@ public final class Pusher implements PushQueue.Listener {
       return;
     }
     retryBlockedSlices();
-    if (queuesByServerId.values().stream().anyMatch(PushQueue::isStalled)) {
-      unsavedSlices.forEach(this::bypassStalledServer);
+    if (queues.isAnyStalled()) {
+      unsavedSlices.forEach(this::bypassStalledServers);
     }
     if (context.hasElapsed(
         lastTimeoutCheckNanos, context.settings().writeTimeout().dividedBy(100))) {
@@ -307,7 +332,7 @@ public final class Pusher implements PushQueue.Listener {
   private void checkTimeout(Slice slice) {
     slice.copies.stream()
         .filter(copy -> !copy.acknowledged)
-        .mapToLong(copy -> getQueue(copy.link).getAcknowledgementNanos())
+        .mapToLong(copy -> queues.getQueue(copy).getAcknowledgementNanos())
         .min()
         .ifPresent(nanos -> slice.progressNanos = Math.max(slice.progressNanos, nanos));
     Duration timeout = context.settings().writeTimeout();
@@ -334,12 +359,12 @@ public final class Pusher implements PushQueue.Listener {
 
   private void enqueueCopy(Slice.Copy copy) {
     copy.slice.copies.add(copy);
-    getQueue(copy.link).add(copy);
+    queues.add(copy);
   }
 
   private void cancelCopy(Slice.Copy copy) {
     copy.slice.copies.remove(copy);
-    getQueue(copy.link).remove(copy);
+    queues.remove(copy);
   }
 
   private void failAttempt(Slice slice, String problem) {
@@ -356,7 +381,7 @@ public final class Pusher implements PushQueue.Listener {
         slice.attempt.addLocation(slice.placement.splitLevel(), copy.candidateIndex);
       }
     }
-    if (slice.waitCause == WaitCause.WRITE_REDIRECT) {
+    if (slice.isRedirected()) {
       long redirectNanos = context.getNanos() - slice.redirectStartNanos;
       context.metrics().recordWriteRedirect(redirectNanos);
       context.listener().onWriteRedirected(Duration.ofNanos(redirectNanos));
@@ -374,16 +399,11 @@ public final class Pusher implements PushQueue.Listener {
     blockedSlices.remove(slice);
     for (Slice.Copy copy : slice.copies) {
       if (copy.isQueued()) {
-        getQueue(copy.link).remove(copy);
+        queues.remove(copy);
       }
     }
     int capacity = slice.blocks.capacity();
     slice.blocks.release();
     slice.attempt.removeUnsaved(capacity, slice.waitCause);
-  }
-
-  private PushQueue getQueue(ServerLink link) {
-    return queuesByServerId.computeIfAbsent(
-        link.getServerId(), serverId -> new PushQueue(servers, link, this));
   }
 }

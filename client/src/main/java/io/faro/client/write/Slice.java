@@ -58,12 +58,9 @@ final class Slice {
     return false;
   }
 
-  /** Records that the slice has been without one of its servers since {@code nanos}. */
-  void markRedirected(long nanos) {
-    if (waitCause != WaitCause.WRITE_REDIRECT) {
-      waitCause = WaitCause.WRITE_REDIRECT;
-      redirectStartNanos = nanos;
-    }
+  /** Returns whether the slice has lost one of its servers, at {@link #redirectStartNanos}. */
+  boolean isRedirected() {
+    return waitCause == WaitCause.WRITE_REDIRECT;
   }
 
   /** The slice on its way to one server, or acknowledged by it. */
@@ -82,6 +79,9 @@ final class Slice {
 
     long sendNanos;
     boolean acknowledged;
+
+    /** Which of its server's two queues has the copy, or sent it. */
+    boolean redirected;
 
     Copy(Slice slice, CandidateList candidates, int candidateIndex, boolean sync) {
       this.slice = slice;

@@ -13,12 +13,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares memory fairly among applications. Thread-safe.
- *
- * <p>An application may grow only while it uses at most {@code shareFactor} times the free memory.
- * So one application takes up to {@code shareFactor / (shareFactor + 1)} of the memory,
- * applications that compete converge to equal shares, and a new one finds free memory without
- * waiting.
+ * Shares memory fairly among applications, by the rule of a {@link Headroom}. Urgent requests have
+ * their own queue, which is served first. Thread-safe.
  */
 public final class MemoryBudget {
   /** The memory behind a budget. Its figures exclude the budget's reservations. */
@@ -35,19 +31,20 @@ public final class MemoryBudget {
 
   private final Platform platform;
   private final Pool pool;
-  private final int shareFactor;
+  private final Headroom headroom;
   private final Duration maxWait;
   private final FairQueue<Waiter> waiters = new FairQueue<>(this::getUsedBytes);
+  private final FairQueue<Waiter> urgentWaiters = new FairQueue<>(this::getUsedBytes);
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
   private long reservedBytes;
   private long queuedHeapBytes;
   private boolean serving;
 
-  public MemoryBudget(Platform platform, Pool pool, int shareFactor, Duration maxWait) {
+  public MemoryBudget(Platform platform, Pool pool, Headroom headroom, Duration maxWait) {
     this.platform = platform;
     this.pool = pool;
-    this.shareFactor = shareFactor;
+    this.headroom = headroom;
     this.maxWait = maxWait;
   }
 
@@ -67,13 +64,16 @@ public final class MemoryBudget {
   }
 
   /** Reserves memory now, unless it is short or a waiting request has precedence. */
-  public synchronized @Nullable Reservation tryReserve(long applicationId, long byteCount) {
-    return isAvailable(applicationId, byteCount) ? newReservation(applicationId, byteCount) : null;
+  public synchronized @Nullable Reservation tryReserve(
+      long applicationId, long byteCount, boolean urgent) {
+    return isAvailable(applicationId, byteCount, urgent)
+        ? newReservation(applicationId, byteCount)
+        : null;
   }
 
   /** Returns whether {@link #tryReserve} would succeed. */
-  public synchronized boolean isAvailable(long applicationId, long byteCount) {
-    return canReserve(applicationId, byteCount) && waiters.isFirst(applicationId);
+  public synchronized boolean isAvailable(long applicationId, long byteCount, boolean urgent) {
+    return canReserve(applicationId, byteCount, urgent) && getQueue(urgent).isFirst(applicationId);
   }
 
   /**
@@ -83,15 +83,19 @@ public final class MemoryBudget {
    * @param requestBytes the heap that the caller's request occupies while it waits
    */
   public synchronized CompletableFuture<Reservation> reserve(
-      long applicationId, long byteCount, int requestBytes, BooleanSupplier isNeeded) {
-    Reservation reservation = tryReserve(applicationId, byteCount);
+      long applicationId,
+      long byteCount,
+      boolean urgent,
+      int requestBytes,
+      BooleanSupplier isNeeded) {
+    Reservation reservation = tryReserve(applicationId, byteCount, urgent);
     if (reservation != null) {
       return CompletableFuture.completedFuture(reservation);
     }
     long ownHeapBytes = queuedHeapBytesByApplication.getOrDefault(applicationId, 0L);
     if (ownHeapBytes + requestBytes >= MAX_QUEUED_HEAP_BYTES - queuedHeapBytes) {
       return CompletableFuture.failedFuture(
-          newUnavailableException(waiters.size() + " requests wait for memory"));
+          newUnavailableException(getWaiterCount() + " requests wait for memory"));
     }
     Waiter waiter =
         new Waiter(
@@ -101,7 +105,7 @@ public final class MemoryBudget {
             platform.getNanoTime(),
             isNeeded,
             new CompletableFuture<>());
-    waiters.add(applicationId, waiter);
+    getQueue(urgent).add(applicationId, waiter);
     addQueuedHeapBytes(applicationId, waiter.heapBytes);
     return waiter.result;
   }
@@ -110,7 +114,7 @@ public final class MemoryBudget {
   public void serveWaiters() {
     synchronized (this) {
       // A grant may release its reservation at once; the flag prevents unbounded recursion.
-      if (serving || waiters.size() == 0) {
+      if (serving || getWaiterCount() == 0) {
         return;
       }
       serving = true;
@@ -119,7 +123,8 @@ public final class MemoryBudget {
       Waiter waiter;
       Reservation reservation;
       synchronized (this) {
-        waiter = waiters.pollIf(next -> canReserve(next.applicationId, next.byteCount));
+        waiter = pollWaiter(true);
+        waiter = waiter != null ? waiter : pollWaiter(false);
         if (waiter == null) {
           serving = false;
           return;
@@ -156,21 +161,30 @@ public final class MemoryBudget {
   }
 
   public synchronized int getWaiterCount() {
-    return waiters.size();
+    return waiters.size() + urgentWaiters.size();
   }
 
   private void failWaiters(Predicate<Waiter> filter, RpcException failure) {
     List<Waiter> removed;
     synchronized (this) {
-      removed = waiters.removeAll(filter);
+      removed = urgentWaiters.removeAll(filter);
+      removed.addAll(waiters.removeAll(filter));
       removed.forEach(waiter -> addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes));
     }
     removed.forEach(waiter -> waiter.result.completeExceptionally(failure));
   }
 
-  private boolean canReserve(long applicationId, long byteCount) {
+  private FairQueue<Waiter> getQueue(boolean urgent) {
+    return urgent ? urgentWaiters : waiters;
+  }
+
+  private @Nullable Waiter pollWaiter(boolean urgent) {
+    return getQueue(urgent).pollIf(next -> canReserve(next.applicationId, next.byteCount, urgent));
+  }
+
+  private boolean canReserve(long applicationId, long byteCount, boolean urgent) {
     long remainingBytes = pool.getFreeBytes() - reservedBytes - byteCount;
-    return remainingBytes >= 0 && getUsedBytes(applicationId) / shareFactor <= remainingBytes;
+    return remainingBytes >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent);
   }
 
   private long getUsedBytes(long applicationId) {

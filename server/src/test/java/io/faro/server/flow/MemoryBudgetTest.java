@@ -17,7 +17,8 @@ class MemoryBudgetTest {
 
   private final ManualClock clock = new ManualClock();
   private final MemoryBudget budget =
-      new MemoryBudget(clock, MemoryBudget.newFixedPool(256L * MIB), 8, MAX_WAIT);
+      new MemoryBudget(
+          clock, MemoryBudget.newFixedPool(256L * MIB), new Headroom(8, 25L * MIB), MAX_WAIT);
   private final Deque<Reservation> granted = new ArrayDeque<>();
 
   @Test
@@ -57,22 +58,46 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void manyGreedyApplicationsLeaveTheReserveToUrgentRequestsAndSmallApplications() {
+    for (int writer = 0; writer < 1_000; writer++) {
+      request(writer % 20);
+    }
+    assertThat(granted).hasSize(231);
+
+    assertThat(budget.tryReserve(99, MIB, false)).isNotNull();
+    assertThat(budget.tryReserve(1, MIB, false)).isNull();
+    assertThat(budget.tryReserve(1, 20L * MIB, true)).isNotNull();
+  }
+
+  @Test
+  void servesAnUrgentRequestBeforeEarlierOnes() {
+    Reservation all = budget.tryReserve(1, 256L * MIB, false);
+    CompletableFuture<Reservation> ordinary = request(2);
+    CompletableFuture<Reservation> urgent = budget.reserve(3, MIB, true, 0, () -> true);
+
+    all.shrinkTo(255L * MIB);
+
+    assertThat(urgent).isCompleted();
+    assertThat(ordinary).isNotDone();
+  }
+
+  @Test
   void smallRequestDoesNotOvertakeAWaitingOneOfItsApplication() {
-    budget.tryReserve(1, 200L * MIB);
-    CompletableFuture<Reservation> large = budget.reserve(1, 100L * MIB, 0, () -> true);
+    budget.tryReserve(1, 200L * MIB, false);
+    CompletableFuture<Reservation> large = budget.reserve(1, 100L * MIB, false, 0, () -> true);
 
     assertThat(large).isNotDone();
-    assertThat(budget.tryReserve(1, 1)).isNull();
+    assertThat(budget.tryReserve(1, 1, false)).isNull();
   }
 
   @Test
   void failsAbandonedOverdueAndExcessRequests() {
-    budget.tryReserve(1, 256L * MIB);
-    CompletableFuture<Reservation> abandoned = budget.reserve(1, MIB, 0, () -> false);
-    CompletableFuture<Reservation> overdue = budget.reserve(1, MIB, 30 * MIB, () -> true);
+    budget.tryReserve(1, 256L * MIB, false);
+    CompletableFuture<Reservation> abandoned = budget.reserve(1, MIB, false, 0, () -> false);
+    CompletableFuture<Reservation> overdue = budget.reserve(1, MIB, false, 30 * MIB, () -> true);
 
-    assertThat(budget.reserve(1, MIB, 30 * MIB, () -> true)).isCompletedExceptionally();
-    assertThat(budget.reserve(2, MIB, MIB, () -> true)).isNotDone();
+    assertThat(budget.reserve(1, MIB, false, 30 * MIB, () -> true)).isCompletedExceptionally();
+    assertThat(budget.reserve(2, MIB, false, MIB, () -> true)).isNotDone();
     budget.expireWaiters();
     assertThat(abandoned).isCompletedExceptionally();
     assertThat(overdue).isNotDone();
@@ -84,8 +109,8 @@ class MemoryBudgetTest {
   @Test
   void creditIsRedeemedOnceByItsSessionOrExpires() {
     CreditTable credits = new CreditTable(clock, Duration.ofSeconds(2));
-    long usedId = credits.grant(10, budget.tryReserve(1, MIB));
-    long unusedId = credits.grant(10, budget.tryReserve(1, 2 * MIB));
+    long usedId = credits.grant(10, budget.tryReserve(1, MIB, false));
+    long unusedId = credits.grant(10, budget.tryReserve(1, 2 * MIB, false));
 
     assertThat(credits.redeem(11, usedId)).isNull();
     assertThat(credits.redeem(10, usedId)).isNotNull();
@@ -98,7 +123,8 @@ class MemoryBudgetTest {
   }
 
   private CompletableFuture<Reservation> request(long applicationId) {
-    CompletableFuture<Reservation> result = budget.reserve(applicationId, MIB, 0, () -> true);
+    CompletableFuture<Reservation> result =
+        budget.reserve(applicationId, MIB, false, 0, () -> true);
     result.thenAccept(granted::add);
     return result;
   }

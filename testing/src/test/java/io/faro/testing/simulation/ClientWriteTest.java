@@ -9,7 +9,6 @@ import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
 import io.faro.client.WaitCause;
 import io.faro.core.Durability;
-import io.faro.core.block.BlockFormat;
 import io.faro.core.placement.Member;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ErrorCode;
@@ -415,22 +414,48 @@ class ClientWriteTest extends ClientTestBase {
   }
 
   @Test
-  void sendsRedirectedBlocksBeforeThoseThatWereAlreadyQueued() {
-    startCluster(3, Durability.DISK);
-    servers.forEach(ClientWriteTest::requireCredits);
-    startAttempt(0, 100);
-    scheduler.runFor(Duration.ofMillis(100));
-    createHandle(Durability.DISK, List.of(List.of(2, 1, 3)));
-    startAttempt(1, 100);
-    scheduler.runFor(Duration.ofMillis(100));
+  void savesBothCopiesOfARedirectedSliceWhileOtherSlicesWaitForCredits() {
+    startCluster(4);
+    servers.forEach(ClientWriteTest::admitOnlyRedirectedPushes);
+    CompletableFuture<MapCommit> redirected = startAttempt(0, 100);
+    createHandle(Durability.REPLICATED, List.of(List.of(2, 3, 4)));
+    CompletableFuture<MapCommit> waiting = startAttempt(1, 100);
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(listHolderIds()).isEmpty();
 
     getServer(1).drain();
-    scheduler.runFor(Duration.ofMillis(100));
-    getServer(2).releaseHeldAnswers();
-    scheduler.runFor(Duration.ofMillis(100));
+    await(redirected, Duration.ofMillis(200));
 
-    assertThat(getServer(2).blocks.stream().map(block -> BlockFormat.getAttemptId(block, 0)))
-        .containsExactly(0L, 0L, 0L, 1L, 1L, 1L);
+    assertThat(listHolderIds()).hasSize(2);
+    assertThat(waiting).isNotDone();
+  }
+
+  @Test
+  void movesAnOverdueRedirectBeyondThePinnedServers() {
+    startCluster(8);
+    servers.forEach(ClientWriteTest::admitOnlyRedirectedPushes);
+    servers.subList(0, 3).forEach(ClientWriteTest::requireCredits);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 3000);
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    getServer(1).drain();
+    scheduler.runFor(Duration.ofMillis(900));
+    assertThat(listHolderIds()).isEmpty();
+    await(commit, SECOND);
+
+    assertThat(listHolderIds()).hasSize(2).doesNotContain(1, 2, 3);
+    assertComplete(startRead(newOtherClient()), SECOND);
+  }
+
+  private static void admitOnlyRedirectedPushes(ScriptedServer server) {
+    server.holdsCredits = true;
+    server.pushHandler =
+        request -> {
+          if (!request.getRedirected()) {
+            throw new RpcException(ErrorCode.ERROR_CODE_NO_CREDIT, "full");
+          }
+          return PushResponse.getDefaultInstance();
+        };
   }
 
   private static void requireCredits(ScriptedServer server) {

@@ -1,0 +1,24 @@
+package io.faro.server.flow;
+
+/**
+ * The memory that must stay free after an application's request is granted.
+ *
+ * <p>It is at least the application's usage divided by {@code shareFactor}. So one application
+ * takes up to {@code shareFactor / (shareFactor + 1)} of the memory, and applications that compete
+ * converge to equal shares. Many applications together would still fill the memory, so only urgent
+ * requests and applications with little usage may take the last {@code reserveBytes}.
+ */
+public record Headroom(int shareFactor, long reserveBytes) {
+  /** An application may use the reserve while its usage is below the free memory over this. */
+  private static final int RESERVE_FACTOR = 8;
+
+  /** How much less free memory an urgent request must leave than {@code shareFactor} requires. */
+  private static final int URGENT_FACTOR = 4;
+
+  public long getRequiredFreeBytes(long usedBytes, boolean urgent) {
+    long shareBytes = usedBytes / shareFactor;
+    return urgent
+        ? shareBytes / URGENT_FACTOR
+        : Math.max(shareBytes, Math.min(reserveBytes, RESERVE_FACTOR * usedBytes));
+  }
+}
