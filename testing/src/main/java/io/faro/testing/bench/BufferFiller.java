@@ -11,6 +11,7 @@ import io.faro.testing.load.ShuffleJob;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
@@ -35,6 +36,9 @@ final class BufferFiller {
   private static final int JOB_PARTITION_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+  /** Lets the last round finish while the servers still take pushes. */
+  private static final Duration LAST_ROUND_TIME = Duration.ofSeconds(2);
+
   private record Buffer(ServerStatus server, double dirtyFraction, double deficit) {}
 
   private final BenchCluster cluster;
@@ -54,9 +58,21 @@ final class BufferFiller {
    * cannot write fast enough. The caller reports what was reached.
    */
   void fillBuffers(ToDoubleFunction<ServerStatus> targetFraction) {
+    fillUntil(targetFraction, Instant.now().plus(TIMEOUT));
+  }
+
+  /** Replaces what the servers flush, and returns at {@code endTime}. */
+  void keepBuffersFilled(ToDoubleFunction<ServerStatus> targetFraction, Instant endTime)
+      throws InterruptedException {
+    while (Instant.now().isBefore(endTime)) {
+      fillUntil(targetFraction, endTime.minus(LAST_ROUND_TIME));
+      Thread.sleep(100);
+    }
+  }
+
+  private void fillUntil(ToDoubleFunction<ServerStatus> targetFraction, Instant deadline) {
     List<ServerStatus> servers = cluster.getStatus().getServersList();
-    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-    while (System.nanoTime() - deadlineNanos < 0) {
+    while (Instant.now().isBefore(deadline)) {
       List<Buffer> buffers =
           Parallel.mapAll(servers, server -> measureBuffer(server, targetFraction));
       DoubleSummaryStatistics deficits =

@@ -8,6 +8,7 @@ import io.faro.testing.harness.AcknowledgementDroppingNetwork;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.BlockInspector;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Polling;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobRecord;
 import io.faro.testing.load.JobSpec;
@@ -15,6 +16,7 @@ import io.faro.testing.load.ShuffleJob;
 import io.faro.testing.load.TransferStatistics;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Readers with a 30 s request timeout face a long flush and a 90 s restart of every holder. */
 @Command(
@@ -48,33 +51,47 @@ public final class SlowRestartScenario extends Scenario {
   private static final double MIN_FLUSH_SECONDS = 45;
   private static final double READ_WAIT_MARGIN_SECONDS = 5;
 
+  private static final Duration RETURN_TIMEOUT = Duration.ofMinutes(5);
+
   @Mixin
   private ClusterOptions clusterOptions =
       ClusterOptions.ofSmallProfile(20)
           .withDiskBandwidth(DISK_BANDWIDTH)
           .withRestartDelay(Duration.ofSeconds(90));
 
+  @Option(
+      names = "--stop-time",
+      description =
+          "With --coordinators: when you send SIGTERM to every server, in seconds since the epoch."
+              + " Allow 90 s to write the jobs and fill the buffers.")
+  private long stopEpochSecond;
+
   @Override
   protected void runScenario(Report report) throws Exception {
+    if (clusterOptions.isLocal() != (stopEpochSecond == 0)) {
+      throw newUsageException("--stop-time and --coordinators need each other");
+    }
     try (BenchCluster cluster = clusterOptions.openCluster();
         Workload replicated = new Workload(cluster, Durability.REPLICATED, seed);
         Workload disk = new Workload(cluster, Durability.DISK, ~seed);
         FaroEngine fillEngine =
             FaroEngine.open(cluster.getClientProperties(), new FaroEngine.Topology(1, 4, 4))) {
       List<Workload> workloads = List.of(replicated, disk);
-      report.put("servers", cluster.getLocalCluster().getServers().size());
+      report.put("servers", cluster.getServerCount());
       workloads.forEach(Workload::writeJobs);
       long duplicateCount =
           workloads.stream().mapToLong(workload -> workload.countDuplicates(cluster)).sum();
       report.put("duplicates_stored", duplicateCount).expectAtLeast(1);
       BufferFiller filler = new BufferFiller(cluster, fillEngine, seed);
       filler.fillBuffers(server -> DIRTY_FRACTION);
+      if (!cluster.isLocal()) {
+        filler.keepBuffersFilled(server -> DIRTY_FRACTION, Instant.ofEpochSecond(stopEpochSecond));
+      }
 
-      LOG.info("Sending SIGTERM to every server");
+      LOG.info("Every server stops now");
       long startNanos = System.nanoTime();
       CompletableFuture<Double> flushSeconds =
-          CompletableFuture.runAsync(
-                  () -> cluster.terminateServers(cluster.getLocalCluster().getServers()))
+          CompletableFuture.runAsync(() -> stopServers(cluster))
               .thenApply(terminated -> (System.nanoTime() - startNanos) / 1e9);
       while (!flushSeconds.isDone()) {
         workloads.forEach(Workload::startRead);
@@ -98,8 +115,20 @@ public final class SlowRestartScenario extends Scenario {
                   .mapToLong(workload -> workload.engine.getRecorder().getExcessBlockCount())
                   .sum())
           .requireAtMost(0);
-      cluster.getLocalCluster().awaitServing();
+      Polling.waitUntil(
+          "the return of every server",
+          RETURN_TIMEOUT,
+          () -> cluster.getStatus().getServersList().stream().allMatch(ServerStatus::getLive));
       report.addJobs(filler.readJobs());
+    }
+  }
+
+  /** Returns when every server has exited. The operator signals those of a running cluster. */
+  private static void stopServers(BenchCluster cluster) {
+    if (cluster.isLocal()) {
+      cluster.terminateServers(cluster.getLocalCluster().getServers());
+    } else {
+      cluster.awaitServerExits();
     }
   }
 

@@ -20,6 +20,7 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +39,8 @@ public final class BenchCluster implements ShuffleService {
   private static final Logger LOG = LoggerFactory.getLogger(BenchCluster.class);
 
   /** It outlasts the flush of a full buffer. */
+  private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(250);
+
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
 
   private final TemporaryDirectory scratchDirectory;
@@ -178,6 +182,22 @@ public final class BenchCluster implements ShuffleService {
           server.terminate();
           return server;
         });
+  }
+
+  /** Returns when each server has stopped answering. */
+  public void awaitServerExits() {
+    Parallel.mapAll(getStatus().getServersList(), this::awaitExit);
+  }
+
+  private ServerStatus awaitExit(ServerStatus server) {
+    try {
+      while (true) {
+        callServer(server, Methods.GET_LOAD);
+        LockSupport.parkNanos(EXIT_POLL_INTERVAL.toNanos());
+      }
+    } catch (RpcException exited) {
+      return server;
+    }
   }
 
   public BlockInspector openBlockInspector() {
