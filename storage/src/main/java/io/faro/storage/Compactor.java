@@ -35,6 +35,10 @@ final class Compactor {
             && !disk.isFailed()
             && !disk.isHung()) {
           deleteSegment(segment);
+        } else if (isMostlyDead(segment)) {
+          // New runs would keep it from becoming empty.
+          disk.idleSegments.remove(segment);
+          segment.mostlyDeadTickCount++;
         }
       }
     }
@@ -76,8 +80,23 @@ final class Compactor {
     return disk.draining
         || disk.isHung()
         || disk.isFailed()
-        || (segment.deadBytes >= 2 * segment.liveBytes
-            && segment.deadBytes >= context.settings.runBytes());
+        || (isMostlyDead(segment) && (disk.isMoreThanHalfFull() || isCompactionDue(segment)));
+  }
+
+  private boolean isMostlyDead(Segment segment) {
+    return segment.deadBytes >= 2 * segment.liveBytes
+        && segment.deadBytes >= context.settings.runBytes();
+  }
+
+  /**
+   * The last runs of a segment are usually deleted soon after the others, and copying them would
+   * delay flushes and a restarted server's reads. See journal/wave-duration.md.
+   */
+  private boolean isCompactionDue(Segment segment) {
+    StorageSettings settings = context.settings;
+    long delayTicks = settings.maxDirtyAge().dividedBy(settings.maintenanceInterval()) / 2;
+    return segment.mostlyDeadTickCount > delayTicks
+        && !segment.disk.activeWrites.contains(WriteKind.BACKGROUND);
   }
 
   private boolean relocateRuns(Segment segment) {

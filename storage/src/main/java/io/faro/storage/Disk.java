@@ -96,6 +96,10 @@ final class Disk {
     return isWritable() ? Math.max(0, space.freeBytes() - getReserveBytes(space)) : 0;
   }
 
+  boolean isMoreThanHalfFull() {
+    return space.freeBytes() < space.capacityBytes() / 2;
+  }
+
   void consumeSpace(long byteCount) {
     space = new Space(space.capacityBytes(), Math.max(0, space.freeBytes() - byteCount));
   }

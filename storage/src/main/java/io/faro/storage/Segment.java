@@ -29,6 +29,9 @@ final class Segment {
   long liveBytes;
   long deadBytes;
 
+  /** The maintenance ticks for which the segment has been mostly dead. */
+  long mostlyDeadTickCount;
+
   /** Reads and writes in progress. The file is not deleted while there are any. */
   int referenceCount;
 

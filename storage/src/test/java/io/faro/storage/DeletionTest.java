@@ -6,6 +6,7 @@ import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
 import io.faro.storage.FaultyFileAccess.Fault;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -65,6 +66,7 @@ class DeletionTest extends StoreFixture {
     for (int application = 0; application < 200; application++) {
       expected = appendAttempts(new ShuffleKey(application, 0), 0, 1);
     }
+    maxDirtyAge = Duration.ofMillis(100);
     restart();
     long initialBytes = getSegmentBytes();
     BlockIndex entries = locate(new ShuffleKey(10, 0)).entries();
@@ -81,6 +83,25 @@ class DeletionTest extends StoreFixture {
     for (StoredShuffle stored : store.listShuffles()) {
       assertBlocks(readAll(stored.shuffle()), expected);
     }
+  }
+
+  @Test
+  void doesNotCopyRunsThatAreDeletedSoonAfterTheOthers() throws Exception {
+    open();
+    for (int application = 0; application < 200; application++) {
+      appendAttempts(new ShuffleKey(application, 0), 0, 1);
+    }
+    restart();
+
+    for (int remainder = 0; remainder < 10; remainder++) {
+      for (int application = remainder; application < 200; application += 10) {
+        store.deleteApplication(application);
+      }
+      Thread.sleep(20);
+    }
+
+    waitUntil(() -> getSegmentBytes() == 0);
+    assertThat(store.getStatistics().relocatedBytes()).isZero();
   }
 
   @Test
