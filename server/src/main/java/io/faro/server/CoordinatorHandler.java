@@ -23,8 +23,11 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorHandler implements CoordinatorLink.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHandler.class);
 
-  /** A repeated flush-ahead leaves this much dirty, so that it writes no tiny runs. */
-  private static final long FLUSH_AHEAD_RESIDUE_SECONDS = 1;
+  /**
+   * A repeated flush-ahead leaves dirty what takes this long to write, so that it writes no tiny
+   * runs.
+   */
+  private static final long FLUSH_AHEAD_RESIDUE_MILLIS = 250;
 
   /** In heartbeat intervals. */
   private static final int MAX_FLEET_SAMPLE_AGE = 3;
@@ -149,7 +152,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private void startFlushAhead() {
     StorageStatistics statistics = state.store.getStatistics();
     long residueBytes =
-        flushAheadOrdered ? FLUSH_AHEAD_RESIDUE_SECONDS * statistics.diskBytesPerSecond() : 0;
+        flushAheadOrdered
+            ? FLUSH_AHEAD_RESIDUE_MILLIS * statistics.diskBytesPerSecond() / 1_000
+            : 0;
     if (flushAhead.isDone() && statistics.dirtyBytes() > residueBytes) {
       flushAhead = state.store.flushAll();
     }

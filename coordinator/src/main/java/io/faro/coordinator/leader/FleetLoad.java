@@ -29,9 +29,9 @@ record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBy
   /** Disk use below this fraction does not affect placement. */
   private static final double DISK_USE_THRESHOLD = 0.5;
 
-  /** Servers of the next wave count as full, so that few new groups add to what they must flush. */
+  /** {@code avoidedServerIds} count as full, so that few new groups add to what they must flush. */
   static FleetLoad compute(
-      ClusterState state, Membership membership, Set<Integer> nextWaveServerIds) {
+      ClusterState state, Membership membership, Set<Integer> avoidedServerIds) {
     List<ServerRecord> servingServers = new ArrayList<>();
     byte[] loads = new byte[state.getCluster().getNextServerId()];
     Arrays.fill(loads, (byte) NOT_SERVING);
@@ -57,7 +57,7 @@ record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBy
       int serverId = Membership.getId(server);
       loads[serverId] =
           (byte)
-              (nextWaveServerIds.contains(serverId)
+              (avoidedServerIds.contains(serverId)
                   ? FULL
                   : computeLoad(membership.getActivity(server), maxPushRate));
     }

@@ -74,7 +74,7 @@ final class Leader {
     upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
-    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
+    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getAvoidedServerIds());
   }
 
   /** Runs {@code operation}, and releases its result or failure once its changes are committed. */
@@ -92,7 +92,7 @@ final class Leader {
 
   void tick() {
     membership.tick();
-    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
+    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getAvoidedServerIds());
     applications.tick(fleetLoad);
     groupAdministration.tick();
     advanceControllers();
@@ -175,7 +175,7 @@ final class Leader {
   private RenewLeaseResponse describeLease(RenewLeaseRequest request) {
     // The loads may be one tick old, but must cover every server of the map.
     if (fleetLoad.serverLoads().size() != state.getCluster().getNextServerId()) {
-      fleetLoad = FleetLoad.compute(state, membership, upgradeController.getNextWaveServerIds());
+      fleetLoad = FleetLoad.compute(state, membership, upgradeController.getAvoidedServerIds());
     }
     return RenewLeaseResponse.newBuilder()
         .setMemberList(

@@ -44,8 +44,13 @@ final class UpgradeController {
   /** At peak load, a disk's spare bandwidth needs about this long to clear the dirty bytes. */
   private static final long FLUSH_AHEAD_MILLIS = 60_000;
 
-  /** Flushing ahead writes smaller runs, so it is limited to a fifth of the domains. */
-  private static final int MAX_FLUSH_AHEAD_WAVES = 4;
+  /** Flushing ahead writes smaller runs, so it is limited to 8 of the 20 domains. */
+  private static final int MAX_FLUSH_AHEAD_WAVES = 8;
+
+  /**
+   * New groups avoid at most this share of the servers, or one wave; the others take their load.
+   */
+  private static final double MAX_AVOIDED_SERVER_SHARE = 0.25;
 
   private final LeaderClock clock;
   private final StateWriter writer;
@@ -56,7 +61,7 @@ final class UpgradeController {
   private final Applications applications;
   private final CoordinatorUpgrader coordinatorUpgrader;
   private Set<Integer> flushAheadServerIds = Set.of();
-  private Set<Integer> nextWaveServerIds = Set.of();
+  private Set<Integer> avoidedServerIds = Set.of();
   private String waitingReason = "";
   private long lastWaveEndMillis;
   private long lastProgressMillis;
@@ -106,8 +111,9 @@ final class UpgradeController {
     return flushAheadServerIds.contains(serverId);
   }
 
-  Set<Integer> getNextWaveServerIds() {
-    return nextWaveServerIds;
+  /** Returns the servers that restart so soon that new groups should avoid them. */
+  Set<Integer> getAvoidedServerIds() {
+    return avoidedServerIds;
   }
 
   UpgradeStatus describeUpgrade() {
@@ -321,12 +327,24 @@ final class UpgradeController {
             .limit(Math.min(waveCount, editor.getAllowedWaveCount()))
             .toList();
     Set<Integer> serverIds = collectServerIds(waves.stream());
-    nextWaveServerIds = collectServerIds(waves.stream().limit(1));
+    avoidedServerIds = selectAvoidedServerIds(waves);
     if (!serverIds.equals(flushAheadServerIds)) {
       membership.requestHeartbeats(
           serverIds.stream().filter(serverId -> !shouldFlushAhead(serverId)).toList());
       flushAheadServerIds = serverIds;
     }
+  }
+
+  /** A flush-ahead ends only if the server takes less than its disk writes. */
+  private Set<Integer> selectAvoidedServerIds(List<List<UpgradeStep.Builder>> waves) {
+    double maxServerCount = MAX_AVOIDED_SERVER_SHARE * state.getServers().size();
+    int waveCount = 0;
+    int serverCount = 0;
+    for (List<UpgradeStep.Builder> wave : waves) {
+      serverCount += wave.size();
+      waveCount += waveCount == 0 || serverCount <= maxServerCount ? 1 : 0;
+    }
+    return collectServerIds(waves.stream().limit(waveCount));
   }
 
   private static Set<Integer> collectServerIds(Stream<List<UpgradeStep.Builder>> waves) {

@@ -73,7 +73,7 @@ class UpgradeTest {
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
     runCommand(commands -> commands.startUpgrade(newRequest("").build()));
     cluster.runSeconds(5);
-    assertThat(listFlushingServers()).containsExactly("s2", "s3", "s4", "s5");
+    assertThat(listFlushingServers()).containsExactly("s2", "s3", "s4", "s5", "s6", "s7");
 
     cluster.runSeconds(90);
     assertThat(listFlushingServers()).containsExactly("s3");
@@ -81,6 +81,22 @@ class UpgradeTest {
         RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
     assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
         .containsExactly(255, 0, 255, 254, 0, 0, 0, 0);
+  }
+
+  @Test
+  void newGroupsAvoidTheNextQuarterOfTheFleet() {
+    cluster = new FakeCluster(12);
+    cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(10));
+    long applicationId =
+        cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
+    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runSeconds(5);
+
+    assertThat(listFlushingServers()).hasSize(8);
+    RenewLeaseRequest renewal =
+        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
+    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
+        .containsExactly(255, 255, 254, 254, 254, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Test
