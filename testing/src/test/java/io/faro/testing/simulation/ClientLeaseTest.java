@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 
 class ClientLeaseTest extends ClientTestBase {
   private static final Address COORDINATOR = new Address("coordinator", 1);
+  private static final Duration RENEW_INTERVAL = Duration.ofSeconds(1);
 
   private final List<RenewLeaseRequest> renewals = new ArrayList<>();
   private final List<Long> endedIds = new ArrayList<>();
@@ -60,6 +61,20 @@ class ClientLeaseTest extends ClientTestBase {
                 .setShuffleId(SHUFFLE_ID)
                 .setBelowAttemptId(1)
                 .build());
+  }
+
+  @Test
+  void renewsWithinOneIntervalOfTheEndOfEachOutage() throws IOException {
+    registerApplication();
+
+    for (int outage = 0; outage < 20; outage++) {
+      coordinator.close();
+      scheduler.runFor(Duration.ofSeconds(5));
+      renewals.clear();
+      startCoordinator();
+      scheduler.runFor(RENEW_INTERVAL.plusMillis(200));
+      assertThat(renewals).as("renewals after outage %d", outage).isNotEmpty();
+    }
   }
 
   @Test
@@ -146,7 +161,7 @@ class ClientLeaseTest extends ClientTestBase {
   private RenewLeaseResponse newLease() {
     return RenewLeaseResponse.newBuilder()
         .setMemberList(ProtoConversions.encodeClusterMap(clusterMap))
-        .setRenewIntervalMillis(1000)
+        .setRenewIntervalMillis((int) RENEW_INTERVAL.toMillis())
         .build();
   }
 }
