@@ -14,12 +14,15 @@ import io.faro.cli.support.Builds;
 import io.faro.cli.support.CommandResult;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Version;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -121,12 +124,17 @@ class DistributionIT {
       String superviseServer = "server supervise --config server.properties --state-dir server";
       Process supervisor = startScript(superviseServer);
       awaitServer(Version.CURRENT);
-      assertThat(supervisor.children().findFirst().orElseThrow().info().commandLine().orElseThrow())
+      assertThat(getServerCommandLine())
           .contains("-XX:SharedArchiveFile=" + home.toRealPath().resolve("lib/classes.jsa"));
 
-      Builds.install(home.getParent(), "99.0.0");
+      Builds.install(directory, "99.0.0");
+      Files.move(directory.resolve("faro-99.0.0"), home.resolveSibling("faro-99.0.0"));
+      await().until(() -> findCachedArchive("99.0.0").isPresent());
       runScript("upgrade start --target-version 99.0.0 --wait --admin-config admin.properties")
           .assertSuccess();
+      long serverPid = PidFile.findOwner(directory.resolve("server/node.pid")).orElseThrow();
+      assertThat(Files.readString(Path.of("/proc/" + serverPid + "/maps")))
+          .contains(findCachedArchive("99.0.0").orElseThrow().getFileName().toString());
       supervisor.destroy();
       assertThat(supervisor.waitFor()).isZero();
       assertThat(PidFile.findOwner(directory.resolve("server/node.pid"))).isEmpty();
@@ -157,6 +165,22 @@ class DistributionIT {
     PropertiesFiles.write(
         directory.resolve("admin.properties"),
         Map.of("coordinators", coordinator, "credential-file", "admin.credential"));
+  }
+
+  private String getServerCommandLine() throws IOException {
+    long pid = PidFile.findOwner(directory.resolve("server/node.pid")).orElseThrow();
+    return ProcessHandle.of(pid).orElseThrow().info().commandLine().orElseThrow();
+  }
+
+  private Optional<Path> findCachedArchive(String version) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve("server"), 2)) {
+      return files
+          .filter(file -> file.getFileName().toString().matches(version + "-.*\\.jsa"))
+          .findFirst();
+    } catch (UncheckedIOException e) {
+      // The supervisor has deleted a temporary file during the walk.
+      return Optional.empty();
+    }
   }
 
   private void awaitServer(String version) {

@@ -86,7 +86,7 @@ public final class Supervision {
             Supervisor.Timing.withRestartDelay(restartDelay),
             process -> {});
     try (PidFile unused = PidFile.acquire(stateDirectory.resolve("supervisor.pid"))) {
-      supervisor.start();
+      supervisor.startWithArchiveCache();
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stopAndHalt(supervisor)));
       return supervisor.awaitStop();
     }

@@ -35,33 +35,42 @@ public final class ClassDataArchive {
     if (!Files.isWritable(file.resolveSibling("."))) {
       throw new IOException("cannot write " + file + "; run this as the owner of its directory");
     }
-    // Running JVMs map the old file, so it must be replaced and not overwritten.
-    Path newFile = file.resolveSibling(FILE_NAME + "." + ProcessHandle.current().pid());
+    List<String> javaCommand = new ArrayList<>(List.of(JavaCommand.getExecutable()));
+    javaCommand.addAll(JavaCommand.readOptions(JavaCommand.NODE_OPTIONS_FILE));
+    javaCommand.addAll(List.of("-cp", JavaCommand.getClassPath()));
     Path classListFile = workDirectory.resolve("classes.list");
     Path logFile = workDirectory.resolve("java.log");
-    try {
+    runJava(
+        javaCommand,
+        logFile,
+        "-XX:DumpLoadedClassList=" + classListFile,
+        trainingMainClass.getName(),
+        workDirectory.toString());
+    dump(javaCommand, classListFile, file, logFile);
+    return file;
+  }
 
+  /** Archives the classes of {@code classListFile} from the class path of {@code javaCommand}. */
+  static void dump(List<String> javaCommand, Path classListFile, Path file, Path logFile)
+      throws IOException, InterruptedException {
+    // Running JVMs map the old file, so it must be replaced and not overwritten.
+    Path newFile = Path.of(file + "." + ProcessHandle.current().pid());
+    try {
       runJava(
-          logFile,
-          "-XX:DumpLoadedClassList=" + classListFile,
-          trainingMainClass.getName(),
-          workDirectory.toString());
-      runJava(
+          javaCommand,
           logFile,
           "-Xshare:dump",
           "-XX:SharedClassListFile=" + classListFile,
           "-XX:SharedArchiveFile=" + newFile);
-      return Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(newFile);
     }
   }
 
-  private static void runJava(Path logFile, String... arguments)
+  private static void runJava(List<String> javaCommand, Path logFile, String... arguments)
       throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(JavaCommand.getExecutable()));
-    command.addAll(JavaCommand.readOptions(JavaCommand.NODE_OPTIONS_FILE));
-    command.addAll(List.of("-cp", JavaCommand.getClassPath()));
+    List<String> command = new ArrayList<>(javaCommand);
     command.addAll(List.of(arguments));
     Process process =
         new ProcessBuilder(command)

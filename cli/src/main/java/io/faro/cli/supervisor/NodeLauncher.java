@@ -6,8 +6,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Builds the command line that runs a node in a given version. This process's version runs from
@@ -28,6 +30,8 @@ public record NodeLauncher(
   /** Excludes path separators, because a version arrives over the network. */
   private static final Pattern VERSION_FORMAT = Pattern.compile("\\w[\\w.+-]{0,99}");
 
+  private static final String DIRECTORY_PREFIX = "faro-";
+
   public boolean isInstalled(String version) {
     return version.equals(Version.CURRENT)
         || (VERSION_FORMAT.matcher(version).matches()
@@ -35,33 +39,55 @@ public record NodeLauncher(
                 getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE)));
   }
 
-  List<String> buildCommand(String version) throws IOException {
+  /** Returns the versions in {@code versionsDirectory}, the most recently modified first. */
+  List<String> listInstalledVersions() throws IOException {
+    if (!Files.isDirectory(versionsDirectory)) {
+      return List.of();
+    }
+    try (Stream<Path> entries = Files.list(versionsDirectory)) {
+      return entries
+          .sorted(Comparator.comparingLong(entry -> -entry.resolve("lib").toFile().lastModified()))
+          .map(entry -> entry.toFile().getName())
+          .filter(name -> name.startsWith(DIRECTORY_PREFIX))
+          .map(name -> name.substring(DIRECTORY_PREFIX.length()))
+          .filter(this::isInstalled)
+          .toList();
+    }
+  }
+
+  /** Returns the command line. {@code archiveOptions} override the version's own class archive. */
+  List<String> buildCommand(String version, List<String> archiveOptions) throws IOException {
+    List<String> command = new ArrayList<>(buildJavaCommand(version));
+    command.addAll(ClassDataArchive.getJvmOptions(getClassPath(version)));
+    command.addAll(archiveOptions);
+    command.addAll(jvmOptions);
+    command.addAll(List.of("-cp", getClassPath(version), mainClass, configurationFile.toString()));
+    return command;
+  }
+
+  /** Returns the executable and the default JVM options of {@code version}. */
+  List<String> buildJavaCommand(String version) throws IOException {
     if (!isInstalled(version)) {
       throw new IOException("version " + version + " is not installed in " + versionsDirectory);
     }
-    boolean isOwnVersion = version.equals(Version.CURRENT);
     List<String> command = new ArrayList<>(List.of(JavaCommand.getExecutable()));
-    if (isOwnVersion) {
+    if (version.equals(Version.CURRENT)) {
       command.addAll(JavaCommand.readOptions(JavaCommand.NODE_OPTIONS_FILE));
     } else {
       command.add("@" + getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE));
     }
-    String versionClassPath = isOwnVersion ? classPath : getInstalledClassPath(version);
-    command.addAll(ClassDataArchive.getJvmOptions(versionClassPath));
-    command.addAll(jvmOptions);
-    command.add("-cp");
-    command.add(versionClassPath);
-    command.add(mainClass);
-    command.add(configurationFile.toString());
     return command;
   }
 
-  private String getInstalledClassPath(String version) {
+  String getClassPath(String version) {
+    if (version.equals(Version.CURRENT)) {
+      return classPath;
+    }
     String jars = getLibraryDirectory(version).resolve("*").toString();
     return mainClass.equals(kind.getMainClass()) ? jars : jars + File.pathSeparator + classPath;
   }
 
   private Path getLibraryDirectory(String version) {
-    return versionsDirectory.resolve("faro-" + version).resolve("lib");
+    return versionsDirectory.resolve(DIRECTORY_PREFIX + version).resolve("lib");
   }
 }

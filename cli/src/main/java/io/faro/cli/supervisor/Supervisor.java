@@ -42,6 +42,7 @@ public final class Supervisor {
   private final Timing timing;
   private final Consumer<Process> startListener;
   private final VersionSelector versionSelector;
+  private final ArchiveCache archiveCache;
   private final Thread thread;
 
   private @Nullable Process process;
@@ -65,12 +66,22 @@ public final class Supervisor {
     this.timing = timing;
     this.startListener = startListener;
     this.versionSelector = new VersionSelector(state, Version.CURRENT, launcher::isInstalled);
+    this.archiveCache = new ArchiveCache(state, launcher);
     this.thread = new Thread(this::superviseNode, "faro-supervisor-" + state.path().getFileName());
     thread.setDaemon(true);
   }
 
   public void start() {
     thread.start();
+  }
+
+  /**
+   * As {@link #start}, and keeps class archives of the installed versions. It is for a node that
+   * has a host to itself, because each archive takes seconds of CPU time.
+   */
+  public void startWithArchiveCache() {
+    archiveCache.start();
+    start();
   }
 
   /** Returns the node's process while it runs. */
@@ -138,6 +149,7 @@ public final class Supervisor {
         try {
           Optional<Process> started = startWhenDue();
           if (started.isEmpty()) {
+            archiveCache.stop();
             return;
           }
           awaitExit(started.get());
@@ -165,7 +177,7 @@ public final class Supervisor {
     String version = versionSelector.selectVersion();
     state.delete(READY_VERSION);
     ProcessBuilder builder =
-        new ProcessBuilder(launcher.buildCommand(version))
+        new ProcessBuilder(launcher.buildCommand(version, archiveCache.getJvmOptions(version)))
             .redirectOutput(output)
             .redirectErrorStream(true);
     builder.environment().put(StateDirectory.ENVIRONMENT_VARIABLE, state.path().toString());
