@@ -73,7 +73,8 @@ public final class RecoveryScenario extends Scenario {
     return FaroEngine.open(properties, new FaroEngine.Topology(1, 4, 4));
   }
 
-  private static double measureRestart(
+  /** Returns the seconds from the start that follows {@code stopAction} to the first read. */
+  static double measureRestart(
       LocalNode server, Consumer<LocalNode> stopAction, BlockInspector inspector, ShuffleJob job)
       throws InterruptedException, TimeoutException {
     server.hold();

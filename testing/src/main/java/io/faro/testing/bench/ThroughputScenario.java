@@ -1,9 +1,13 @@
 package io.faro.testing.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.faro.cli.local.LocalNode;
 import io.faro.core.Hashing;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.harness.Polling;
+import io.faro.testing.harness.ProcessMemory;
 import io.faro.testing.harness.ServiceOptions;
 import io.faro.testing.harness.ShuffleService;
 import io.faro.testing.load.Engine;
@@ -64,14 +68,15 @@ public final class ThroughputScenario extends Scenario {
     }
   }
 
-  /** The totals of one run. {@code seconds} includes the final flush. */
+  /** The totals of one run. {@code seconds} includes the final flush, but not the deletion. */
   private record Run(
       List<JobRecord> jobs,
       double gigabytes,
       double seconds,
       double serverCpuSeconds,
       double clientCpuSeconds,
-      double flushedGigabytes) {}
+      double flushedGigabytes,
+      double readSeconds) {}
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "2g");
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
@@ -87,6 +92,21 @@ public final class ThroughputScenario extends Scenario {
       converter = FaroBench.SizeConverter.class,
       description = "The bytes of one job. Default: by shape.")
   private @Nullable Long byteCount;
+
+  @Option(names = "--maps", description = "Default: by shape.")
+  private @Nullable Integer mapCount;
+
+  @Option(names = "--partitions", description = "Default: by shape.")
+  private @Nullable Integer partitionCount;
+
+  @Option(names = "--jobs", description = "Consecutive jobs of one run. Default: by shape.")
+  private @Nullable Integer jobsPerRun;
+
+  @Option(names = "--applications", description = "They take the jobs in turn.")
+  private int applicationCount = 1;
+
+  @Option(names = "--warm-up-runs", description = "Default: by shape.")
+  private @Nullable Integer warmUpRunCount;
 
   @Option(names = "--runs", description = "Measured runs, after the warm-up. Default: by shape.")
   private @Nullable Integer runCount;
@@ -108,9 +128,11 @@ public final class ThroughputScenario extends Scenario {
 
   @Override
   protected void runScenario(Report report) throws Exception {
-    int measuredRunCount = runCount == null ? shape.runCount : runCount;
-    if (measuredRunCount < 1 || clientCount < 1) {
-      throw newUsageException("--runs and --clients must be positive");
+    int measuredRunCount = requireNonNullElse(runCount, shape.runCount);
+    int firstIndex = -requireNonNullElse(warmUpRunCount, shape.warmUpRunCount);
+    if (measuredRunCount < 1 || clientCount < 1 || applicationCount < 1 || firstIndex > 0) {
+      throw newUsageException(
+          "--runs, --clients and --applications must be positive, and --warm-up-runs at least 0");
     }
     report.put("shape", shape.name().toLowerCase(Locale.ROOT));
     engineOptions.describeEngine(report);
@@ -118,24 +140,37 @@ public final class ThroughputScenario extends Scenario {
     try (ShuffleService service = serviceOptions.openService(clusterOptions);
         Engine engine =
             engineOptions.openEngine(
-                service, new FaroEngine.Topology(1, clientCount, clientCount), taskSlotCount)) {
-      for (int index = -shape.warmUpRunCount; index < measuredRunCount; index++) {
+                service,
+                new FaroEngine.Topology(applicationCount, clientCount, clientCount),
+                taskSlotCount)) {
+      for (int index = firstIndex; index < measuredRunCount; index++) {
         if (beforeRunCommand != null) {
           runCommand(beforeRunCommand);
         }
         Run run = measureRun(service, engine);
         report.addJobs(run.jobs());
         LOG.info(
-            "{}: {} s, {} server CPU-s, {} client CPU-s",
+            "{}: {} s, {} server CPU-s, {} client CPU-s, {} s before the flush",
             index < 0 ? "Warm-up" : "Run",
             Report.roundValue(run.seconds()),
             Math.round(run.serverCpuSeconds() * 100) / 100.0,
-            run.clientCpuSeconds());
+            run.clientCpuSeconds(),
+            Report.roundValue(sumJobSeconds(run)));
         if (index >= 0) {
           runs.add(run);
-        } else if (index == -shape.warmUpRunCount) {
+        } else if (index == firstIndex) {
           report.put("first_run_gb_per_s", run.gigabytes() / run.seconds());
           report.put("first_run_server_cpu_s_per_gb", run.serverCpuSeconds() / run.gigabytes());
+        }
+        if (service instanceof BenchCluster cluster
+            && cluster.isLocal()
+            && engine instanceof FaroEngine) {
+          if (index == measuredRunCount - 1) {
+            reportMemory(cluster, report);
+          }
+          report.put("deletion_s", measureDeletion(cluster, engine));
+        } else {
+          engine.deleteRetainedShuffles();
         }
       }
     }
@@ -149,20 +184,19 @@ public final class ThroughputScenario extends Scenario {
     }
   }
 
-  private Run measureRun(ShuffleService service, Engine engine)
-      throws InterruptedException, TimeoutException {
+  private Run measureRun(ShuffleService service, Engine engine) {
     double startFlushedGigabytes = sumFlushedGigabytes(service);
     double startServerCpuSeconds = service.getServerCpuSeconds();
     Duration startClientCpu = engine.getCpuTime();
     long startNanos = System.nanoTime();
     List<JobRecord> jobs = new ArrayList<>();
-    for (int index = 0; index < shape.getJobsPerRun(); index++) {
+    for (int index = 0; index < requireNonNullElse(jobsPerRun, shape.getJobsPerRun()); index++) {
       JobSpec job =
           JobSpec.ofUniform(
               Hashing.combine(seed, jobCount++),
-              shape.taskCount,
-              shape.taskCount,
-              byteCount == null ? shape.byteCount : byteCount,
+              requireNonNullElse(mapCount, shape.taskCount),
+              requireNonNullElse(partitionCount, shape.taskCount),
+              requireNonNullElse(byteCount, shape.byteCount),
               taskSlotCount);
       jobs.add(JobRecord.measureJob(job, System.nanoTime(), engine.runRetainedJob(job)).join());
     }
@@ -171,27 +205,36 @@ public final class ThroughputScenario extends Scenario {
       cluster.callServers(Methods.FLUSH);
     }
     double seconds = (System.nanoTime() - startNanos) / 1e9;
-    Run run =
-        new Run(
-            jobs,
-            jobs.stream()
-                    .mapToLong(job -> job.outcome() == null ? 0 : job.outcome().byteCount())
-                    .sum()
-                / 1e9,
-            seconds,
-            service.getServerCpuSeconds() - startServerCpuSeconds,
-            clientCpu.toMillis() / 1000.0,
-            sumFlushedGigabytes(service) - startFlushedGigabytes);
+    return new Run(
+        jobs,
+        jobs.stream().mapToLong(job -> job.outcome() == null ? 0 : job.outcome().byteCount()).sum()
+            / 1e9,
+        seconds,
+        service.getServerCpuSeconds() - startServerCpuSeconds,
+        clientCpu.toMillis() / 1000.0,
+        sumFlushedGigabytes(service) - startFlushedGigabytes,
+        engine instanceof FaroEngine faro ? faro.sumRetainedReadSeconds() : Double.NaN);
+  }
+
+  private static double measureDeletion(BenchCluster cluster, Engine engine)
+      throws InterruptedException, TimeoutException {
+    long startNanos = System.nanoTime();
     engine.deleteRetainedShuffles();
-    if (service instanceof BenchCluster cluster
-        && cluster.isLocal()
-        && engine instanceof FaroEngine) {
-      Polling.waitUntil(
-          "the deletion of the shuffle",
-          DELETION_TIMEOUT,
-          () -> sumStoredBytes(cluster) <= MAX_RESIDUAL_BYTES);
+    Polling.waitUntil(
+        "the deletion of the shuffle",
+        DELETION_TIMEOUT,
+        () -> sumStoredBytes(cluster) <= MAX_RESIDUAL_BYTES);
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private static void reportMemory(BenchCluster cluster, Report report) throws IOException {
+    long serverHeapBytes = 0;
+    for (LocalNode server : cluster.getLocalCluster().getServers()) {
+      serverHeapBytes += ProcessMemory.measureLiveHeapBytes(server.getPid().orElseThrow());
     }
-    return run;
+    report.put("server_heap_mb", serverHeapBytes / 1e6);
+    report.put(
+        "client_heap_mb", ProcessMemory.measureLiveHeapBytes(ProcessHandle.current().pid()) / 1e6);
   }
 
   private void reportRuns(List<Run> runs, Report report) {
@@ -203,9 +246,8 @@ public final class ThroughputScenario extends Scenario {
         runs.stream().map(run -> Report.roundValue(rate.applyAsDouble(run))).toList());
     report.put(
         "gb_per_s_before_final_flush",
-        computeMedian(
-            runs,
-            run -> run.gigabytes() / run.jobs().stream().mapToDouble(JobRecord::seconds).sum()));
+        computeMedian(runs, run -> run.gigabytes() / sumJobSeconds(run)));
+    report.put("read_gb_per_s", computeMedian(runs, run -> run.gigabytes() / run.readSeconds()));
     Report.Field serverCpu = report.put("server_cpu_s_per_gb", computeMedian(runs, serverCost));
     report.put(
         "client_cpu_s_per_gb",
@@ -217,11 +259,18 @@ public final class ThroughputScenario extends Scenario {
             runs.stream().flatMap(run -> run.jobs().stream()).mapToDouble(JobRecord::seconds));
     Report.Field medianJobTime = report.put("job_time_p50_s", jobTimes.getPercentile(50));
     report.put("job_time_max_s", jobTimes.getPercentile(100));
+    if (byteCount != null || mapCount != null || partitionCount != null) {
+      return;
+    }
     switch (shape) {
       case LARGE -> serverCpu.expectAtMost(1.5);
       case TINY -> serverCpu.expectAtMost(2.5);
       case SMALL -> medianJobTime.expectAtMost(0.03);
     }
+  }
+
+  private static double sumJobSeconds(Run run) {
+    return run.jobs().stream().mapToDouble(JobRecord::seconds).sum();
   }
 
   private static double computeMedian(List<Run> runs, ToDoubleFunction<Run> getter) {
@@ -235,8 +284,8 @@ public final class ThroughputScenario extends Scenario {
   }
 
   private static long sumStoredBytes(BenchCluster cluster) {
-    return cluster.getStatus().getServersList().stream()
-        .flatMap(server -> server.getLoad().getDisksList().stream())
+    return cluster.getServerLoads().stream()
+        .flatMap(load -> load.getDisksList().stream())
         .mapToLong(disk -> disk.getStoredBytes())
         .sum();
   }

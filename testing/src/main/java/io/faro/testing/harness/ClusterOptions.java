@@ -41,6 +41,12 @@ public final class ClusterOptions {
   @Option(names = "--server-option", paramLabel = "KEY=VALUE", description = "For every server.")
   private Map<String, String> serverOptions = new LinkedHashMap<>();
 
+  @Option(
+      names = "--node-option",
+      paramLabel = "KEY=VALUE",
+      description = "For every server and coordinator, such as the TLS options.")
+  private Map<String, String> nodeOptions = new LinkedHashMap<>();
+
   @Option(names = "--server-jvm-option", paramLabel = "OPTION", description = "For every server.")
   private List<String> serverJvmOptions = new ArrayList<>();
 
@@ -134,6 +140,8 @@ public final class ClusterOptions {
   private void configureSpec(LocalClusterSpec.Builder spec) {
     spec.serverCount(serverCount).coordinatorCount(coordinatorCount).restartDelay(restartDelay);
     spec.serverOption("buffer-size", bufferSize);
+    nodeOptions.forEach(spec::coordinatorOption);
+    nodeOptions.forEach(spec::serverOption);
     serverOptions.forEach(spec::serverOption);
     if (versionsDirectory != null) {
       spec.versionsDirectory(versionsDirectory);

@@ -155,6 +155,11 @@ public final class FaroEngine implements Engine {
     }
   }
 
+  /** Returns the total duration of the reduce stages of the retained jobs. */
+  public double sumRetainedReadSeconds() {
+    return retainedJobs.stream().mapToDouble(ShuffleJob::getReadSeconds).sum();
+  }
+
   public TransferRecorder getRecorder() {
     return recorder;
   }

@@ -28,6 +28,7 @@ public final class ShuffleJob {
   private final CommitRegistry commits;
   private final AtomicInteger wrongAnswerCount = new AtomicInteger();
   private final AtomicLong readByteCount = new AtomicLong();
+  private volatile long readNanos;
 
   ShuffleJob(
       JobSpec job,
@@ -68,6 +69,7 @@ public final class ShuffleJob {
    * of a mean partition.
    */
   public CompletableFuture<JobOutcome> readPartitions() {
+    long startNanos = System.nanoTime();
     wrongAnswerCount.set(0);
     readByteCount.set(0);
     CommitRegistry.Snapshot snapshot = commits.takeSnapshot();
@@ -83,7 +85,13 @@ public final class ShuffleJob {
                 executor
                     .startTimer(job.pacing().reduceMillis() / readsPerSlot)
                     .thenCompose(elapsed -> runReduceTask(snapshot, readIndex, rangeCount)))
+        .thenRun(() -> readNanos = System.nanoTime() - startNanos)
         .thenApply(read -> getOutcome());
+  }
+
+  /** Returns the duration of the last reduce stage. */
+  double getReadSeconds() {
+    return readNanos / 1e9;
   }
 
   /** Times {@link #readPartitions}. The future never fails. */

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,12 @@ public final class SparkEngine implements Engine {
 
   /** The argument of {@code BenchmarkJob}. */
   public record Submission(JobSpec job, boolean retainsShuffle) implements Serializable {}
+
+  /** The argument of {@code QueryJob}: SQL statements, of which the last returns one number. */
+  public record Query(List<String> statements) implements Serializable {}
+
+  /** The result of {@code QueryJob}, with the plan after adaptive execution. */
+  public record QueryResult(long value, String plan) implements Serializable {}
 
   private final SparkDriver driver;
 
@@ -55,6 +62,11 @@ public final class SparkEngine implements Engine {
   @Override
   public void deleteRetainedShuffles() {
     driver.submitJob("BenchmarkJob$Cleanup", true, Boolean.class).join();
+  }
+
+  /** Runs {@code query} in a new session. */
+  public QueryResult runQuery(Query query) {
+    return driver.submitJob("QueryJob", query, QueryResult.class).join();
   }
 
   @Override
