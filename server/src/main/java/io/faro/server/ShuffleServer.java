@@ -166,6 +166,7 @@ public final class ShuffleServer implements AutoCloseable {
         state.handlers.pushes.getBudget()::serveWaiters, this::sendHeartbeat);
     state.subscribeToRepair(this::sendHeartbeat);
     link.start();
+    state.store.preloadCache();
     if (getServerId() != 0) {
       ready.complete(null);
     }

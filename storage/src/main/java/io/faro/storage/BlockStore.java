@@ -31,6 +31,9 @@ public interface BlockStore extends AutoCloseable {
 
   RecoveryResult getRecoveryResult();
 
+  /** Starts to read the newest stored blocks into the buffer, in the disks' idle time. */
+  void preloadCache();
+
   /** Records the ids from the coordinator in every data directory. Fails if they have others. */
   CompletableFuture<Void> assignIdentity(ServerIdentity identity);
 

@@ -146,6 +146,11 @@ final class DiskIo {
     return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
   }
 
+  /** Returns whether the disk accepts work and has none. */
+  synchronized boolean isIdle() {
+    return rejection == null && pendingTasks.isEmpty();
+  }
+
   synchronized boolean isClosed() {
     return closed;
   }

@@ -31,6 +31,7 @@ public final class LocalBlockStore implements BlockStore {
   private final Appender appender;
   private final Reader reader;
   private final Recovery recovery;
+  private final Preloader preloader;
   private EventLoop.@Nullable Timer timer;
   private volatile @Nullable RecoveryResult recoveryResult;
   private long reservedBytes;
@@ -49,6 +50,7 @@ public final class LocalBlockStore implements BlockStore {
     appender = new Appender(context, catalog, buffer, flusher, checkpointer);
     reader = new Reader(context, catalog, buffer, disks);
     recovery = new Recovery(context, catalog, disks, checkpointer);
+    preloader = new Preloader(context, buffer, disks);
   }
 
   /**
@@ -87,6 +89,11 @@ public final class LocalBlockStore implements BlockStore {
   @Override
   public CompletableFuture<Void> assignIdentity(ServerIdentity identity) {
     return callAsync(() -> disks.assignIdentity(identity));
+  }
+
+  @Override
+  public void preloadCache() {
+    lock.run(preloader::queueNewestRuns);
   }
 
   @Override
@@ -287,6 +294,8 @@ public final class LocalBlockStore implements BlockStore {
     if (closed) {
       return;
     }
+    // Before the disks' ticks, whose own operations would make them look busy.
+    preloader.tick();
     disks.getDisks().forEach(Disk::tick);
     if (recoveryResult != null) {
       flusher.tick();

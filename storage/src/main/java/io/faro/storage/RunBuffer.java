@@ -106,6 +106,18 @@ final class RunBuffer {
     cachedRuns.add(run);
   }
 
+  /** Returns whether {@code byteCount} more bytes fit without an eviction. */
+  boolean hasFreeBytes(long byteCount) {
+    return pool.getUsedBytes() + byteCount <= capacityBytes;
+  }
+
+  /** Caches a stored run, whose blocks, index and locations are in {@code memory}. */
+  void addCached(Run run, RunMemory memory) {
+    memory.indexed = CompletableFuture.completedFuture(null);
+    run.memory = memory;
+    cachedRuns.add(run);
+  }
+
   /** Removes a run from the buffer. Its pages are freed once nothing uses them. */
   void evict(Run run) {
     RunMemory memory = run.memory;
@@ -124,7 +136,7 @@ final class RunBuffer {
   }
 
   private void ensureCapacity(long byteCount) {
-    while (pool.getUsedBytes() + byteCount > capacityBytes && !cachedRuns.isEmpty()) {
+    while (!hasFreeBytes(byteCount) && !cachedRuns.isEmpty()) {
       evict(cachedRuns.iterator().next());
     }
     pool.ensureFree(byteCount);

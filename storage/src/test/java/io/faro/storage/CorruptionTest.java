@@ -37,6 +37,18 @@ class CorruptionTest extends StoreFixture {
   }
 
   @Test
+  void thePreloadReportsACorruptBlockAndDoesNotCacheIt() throws IOException {
+    restart();
+    Block damaged = written.get(200);
+    flipBit(findBlock(damaged) + 30);
+
+    store.preloadCache();
+
+    waitUntil(() -> !lossReports.isEmpty());
+    assertThat(readAll(SHUFFLE)).hasSize(written.size() - 1).doesNotContain(damaged);
+  }
+
+  @Test
   void aCorruptBlockCostsOnlyItselfAndIsServedAgainAfterARepair() throws IOException {
     restart();
     Block damaged = written.get(200);
