@@ -4,7 +4,6 @@ import static io.faro.storage.file.FileAccess.ALIGNMENT;
 import static java.util.Objects.requireNonNull;
 
 import io.faro.core.block.BlockFormat;
-import io.faro.storage.format.RecordHeader;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -30,7 +29,8 @@ final class BlockLoader {
   /**
    * Returns the selected blocks that are readable and intact, and reports the others.
    *
-   * @param verifyMemory verify blocks from the buffer too, although their push verified them
+   * @param verifyMemory verify blocks from the buffer too, although their push verified them, and
+   *     bypass the read-ahead cache
    */
   ByteBuf load(List<Selection> selections, SegmentFiles files, boolean verifyMemory) {
     List<ByteBuf> parts = new ArrayList<>();
@@ -74,12 +74,12 @@ final class BlockLoader {
       end += selection.getBlockLength(index);
     }
     return end - selection.getDataOffset(0) >= MIN_EXTENT_BYTES
-        && alignUp(getDataPosition(selection.source) + end) <= segment.length;
+        && alignUp(selection.source.getDataPosition() + end) <= segment.length;
   }
 
   /** Reads the enclosing aligned range to an aligned address, which direct I/O need not copy. */
   private ByteBuf loadExtent(Selection selection, SegmentFiles files) {
-    long position = getDataPosition(selection.source) + selection.getDataOffset(0);
+    long position = selection.source.getDataPosition() + selection.getDataOffset(0);
     int skippedBytes = (int) (position % ALIGNMENT);
     int byteCount = selection.getByteCount();
     int readBytes = (int) alignUp(skippedBytes + (long) byteCount);
@@ -111,7 +111,10 @@ final class BlockLoader {
       int position = 0;
       for (Selection selection : selections) {
         try {
-          position = load(selection, files, verifyMemory, output, position);
+          position =
+              !verifyMemory && context.readAhead.isWorthwhile(selection, selections.size())
+                  ? loadWithReadAhead(selection, files, output, position)
+                  : load(selection, files, verifyMemory, output, position);
         } catch (IOException e) {
           Damage.markUnreadable(context, selection.source, e.toString());
         }
@@ -143,11 +146,18 @@ final class BlockLoader {
     return verifyMemory ? removeCorrupt(selection, output, start) : target.position();
   }
 
+  private int loadWithReadAhead(
+      Selection selection, SegmentFiles files, ByteBuffer output, int start) throws IOException {
+    context.readAhead.read(selection, files, output.slice(start, selection.getByteCount()));
+    context.diskReadBytes.add(selection.getByteCount());
+    return removeCorrupt(selection, output, start);
+  }
+
   private int readSegment(Selection selection, SegmentFiles files, ByteBuffer output, int start)
       throws IOException {
     PinnedRun pin = selection.source;
     Segment segment = requireNonNull(pin.segment());
-    long dataPosition = getDataPosition(pin);
+    long dataPosition = pin.getDataPosition();
     int position = start;
     for (int first = 0; first < selection.size(); ) {
       int spanStart = selection.getDataOffset(first);
@@ -212,10 +222,6 @@ final class BlockLoader {
       Damage.markCorrupt(context, run, corruptEntries);
     }
     return writeOffset;
-  }
-
-  private static long getDataPosition(PinnedRun pin) {
-    return pin.segmentOffset() + RecordHeader.BYTES + pin.run().indexBytes;
   }
 
   private static long alignUp(long position) {

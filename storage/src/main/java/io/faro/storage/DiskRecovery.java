@@ -151,7 +151,7 @@ final class DiskRecovery {
                 BlockFormat.HEADER_BYTES + Limits.MAX_BLOCK_PAYLOAD_BYTES));
     try (SegmentFiles files = new SegmentFiles(true)) {
       PinnedRun pin = PinnedRun.ofSegment(run, segment, stored.offset());
-      IndexSearch index = new IndexSearch(context, new IndexCache(0), files, pin);
+      IndexSearch index = new IndexSearch(context, new RunPartCache(0), files, pin);
       Selection all = index.select(ALL_BLOCKS, 0, 0, descriptor.summary().blockCount());
       for (Selection part : all.split(blocks.capacity())) {
         new BlockLoader(context).load(part, files, true, blocks, 0);

@@ -21,7 +21,7 @@ final class IndexSearch {
   private static final int DIRECTORY_PART = -1;
 
   private final StoreContext context;
-  private final IndexCache cache;
+  private final RunPartCache cache;
   private final SegmentFiles files;
   private final PinnedRun pin;
   private final Run run;
@@ -34,7 +34,7 @@ final class IndexSearch {
   private int chunk = -1;
   private boolean positioned;
 
-  IndexSearch(StoreContext context, IndexCache cache, SegmentFiles files, PinnedRun pin)
+  IndexSearch(StoreContext context, RunPartCache cache, SegmentFiles files, PinnedRun pin)
       throws IOException {
     this.context = context;
     this.cache = cache;

@@ -2,6 +2,7 @@ package io.faro.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.faro.storage.format.RecordHeader;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ record PinnedRun(
     } else {
       requireNonNull(segment).referenceCount--;
     }
+  }
+
+  /** Returns the position of the run's first block in the segment. */
+  long getDataPosition() {
+    return segmentOffset + RecordHeader.BYTES + run.indexBytes;
   }
 
   /** Returns the disk that reading takes, or null. */

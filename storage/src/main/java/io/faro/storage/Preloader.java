@@ -174,7 +174,7 @@ final class Preloader {
 
     private Selection selectAllEntries(SegmentFiles files) throws IOException {
       Selection entries =
-          new IndexSearch(context, new IndexCache(0), files, pin)
+          new IndexSearch(context, new RunPartCache(0), files, pin)
               .select(ALL_BLOCKS, 0, 0, Integer.MAX_VALUE);
       if (entries.size() != pin.run().summary.blockCount()) {
         throw new CorruptDataException("the index of " + pin.run() + " lacks entries");

@@ -29,12 +29,12 @@ final class ReadOperation {
 
   private final StoreContext context;
   private final RunBuffer buffer;
-  private final IndexCache cache;
+  private final RunPartCache cache;
   private final List<PinnedRun> pins = new ArrayList<>();
   private final boolean failOnStall;
   private volatile boolean skippedUnavailableRun;
 
-  ReadOperation(StoreContext context, RunBuffer buffer, IndexCache cache, boolean failOnStall) {
+  ReadOperation(StoreContext context, RunBuffer buffer, RunPartCache cache, boolean failOnStall) {
     this.context = context;
     this.buffer = buffer;
     this.cache = cache;

@@ -30,7 +30,7 @@ final class Reader {
   private final Catalog catalog;
   private final RunBuffer buffer;
   private final DiskSet disks;
-  private final IndexCache cache;
+  private final RunPartCache cache;
 
   /** Pinned runs, with the deletion watermark at that time. */
   private record Snapshot(List<PinnedRun> runs, long minAttemptId) {}
@@ -40,7 +40,7 @@ final class Reader {
     this.catalog = catalog;
     this.buffer = buffer;
     this.disks = disks;
-    this.cache = new IndexCache(context.settings.indexCacheBytes());
+    this.cache = new RunPartCache(context.settings.indexCacheBytes());
   }
 
   CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall) {

@@ -12,7 +12,7 @@ import java.util.List;
  * @param runBytes a group's dirty data is flushed at this size; a shuffle of this size gets its own
  *     segments
  * @param segmentBytes a segment of this size takes no more runs
- * @param indexCacheBytes heap for cached block indexes
+ * @param indexCacheBytes heap for cached block indexes, and as much again for read-ahead
  * @param maxDirtyAge dirty data is flushed at this age
  * @param maxFlushDuration dirty data is flushed when writing all of it would take longer
  * @param diskTimeout a disk is hung when one operation takes longer

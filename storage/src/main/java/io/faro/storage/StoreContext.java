@@ -14,6 +14,7 @@ final class StoreContext {
   final StorageSettings settings;
   final Platform platform;
   final ByteBufAllocator allocator;
+  final ReadAheadCache readAhead;
   final LongAdder appendedBlockCount = new LongAdder();
   final LongAdder flushedBytes = new LongAdder();
   final LongAdder relocatedBytes = new LongAdder();
@@ -30,6 +31,7 @@ final class StoreContext {
     this.settings = settings;
     this.platform = platform;
     this.allocator = allocator;
+    this.readAhead = new ReadAheadCache(settings.indexCacheBytes());
     this.listener = listener;
   }
 

@@ -15,6 +15,25 @@ import org.junit.jupiter.api.Test;
 
 class ReadTest extends StoreFixture {
   @Test
+  void readsNeighbouringSmallPartitionsWithoutTheDisk() {
+    bufferBytes = 1 << 20;
+    runBytes = 512 << 10;
+    open();
+    List<Block> expected = Block.listOfAttempt(3, 1000, 77);
+    append(SHUFFLE, expected);
+    restart();
+
+    int diskReadCount = 0;
+    for (int partition = 0; partition < expected.size(); partition++) {
+      long startReadBytes = files.readBytes.get();
+      assertThat(read(SHUFFLE, List.of(partition, partition + 1), AttemptSet.ALL, 1000))
+          .containsExactly(expected.get(partition));
+      diskReadCount += files.readBytes.get() > startReadBytes ? 1 : 0;
+    }
+    assertThat(diskReadCount).isBetween(1, 20);
+  }
+
+  @Test
   void pagesThroughOneRunWithMoreEntriesThanAPage() {
     bufferBytes = 16 << 20;
     runBytes = 8 << 20;

@@ -5,8 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Recently used parts of block indexes, still encoded, within a byte budget. Thread-safe. */
-final class IndexCache {
+/** Recently used parts of stored runs, as they are on disk, within a byte budget. Thread-safe. */
+final class RunPartCache {
   private static final int ENTRY_OVERHEAD_BYTES = 256;
 
   private record Key(Run run, int part) {}
@@ -15,7 +15,7 @@ final class IndexCache {
   private final Map<Key, byte[]> parts = new LinkedHashMap<>(16, 0.75f, true);
   private long usedBytes;
 
-  IndexCache(long capacityBytes) {
+  RunPartCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
