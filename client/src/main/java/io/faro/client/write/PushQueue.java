@@ -34,6 +34,12 @@ final class PushQueue {
    */
   private static final int WINDOW_PUSH_COUNT = 4;
 
+  /**
+   * With this many full pushes in flight to all servers, each queue has only one. More would wait
+   * in the client's uplink, where they delay small pushes and look like stalled servers.
+   */
+  private static final int SHARED_WINDOW_PUSH_COUNT = 16;
+
   private static final int MAX_SLICES_PER_PUSH = 4096;
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SYNC_STALL_TIMEOUT = Duration.ofSeconds(3);
@@ -52,7 +58,13 @@ final class PushQueue {
     void onFailed(Slice.Copy copy, @Nullable RpcException failure);
   }
 
+  /** The bytes in flight from all queues of one application. */
+  static final class SharedWindow {
+    private long inFlightBytes;
+  }
+
   private final ClientContext context;
+  private final SharedWindow sharedWindow;
   private final long applicationId;
   private final ServerLink link;
   private final Listener listener;
@@ -72,7 +84,13 @@ final class PushQueue {
   private long stallNanos;
   private long acknowledgementNanos;
 
-  PushQueue(ServerTable servers, ServerLink link, boolean redirected, Listener listener) {
+  PushQueue(
+      ServerTable servers,
+      ServerLink link,
+      boolean redirected,
+      SharedWindow sharedWindow,
+      Listener listener) {
+    this.sharedWindow = sharedWindow;
     this.redirected = redirected;
     this.context = servers.getContext();
     this.applicationId = servers.getApplicationId();
@@ -101,7 +119,7 @@ final class PushQueue {
   }
 
   /** Returns whether a push or credit request has recently taken unusually long. */
-  boolean isStalled() {
+  private boolean isStalled() {
     long nowNanos = context.getNanos();
     for (int index = 0; index < stallDeadlines.size(); index++) {
       if (nowNanos >= stallDeadlines.getLong(index)) {
@@ -111,13 +129,18 @@ final class PushQueue {
     return nowNanos - stallNanos < SIGNAL_LIFETIME.toNanos();
   }
 
+  /** Returns whether queued copies should move. Redirected ones leave at the first congestion. */
+  boolean isDelaying() {
+    return redirected ? !hasHeadroom() : isStalled();
+  }
+
   /**
-   * Returns whether {@code copy} waits behind a stall, or its own push has stalled. A push that was
-   * just sent with a credit has not, however long the credit took.
+   * Returns whether {@code copy} waits in a delaying queue, or its own push has stalled. A push
+   * that was just sent with a credit has not, however long the credit took.
    */
   boolean isDelayed(Slice.Copy copy) {
     return copy.isQueued()
-        ? isStalled()
+        ? isDelaying()
         : context.hasElapsed(copy.sendNanos, getStallTimeout(copy.sync));
   }
 
@@ -150,7 +173,9 @@ final class PushQueue {
   }
 
   private boolean isWindowOpen() {
-    return inFlightBytes < (long) WINDOW_PUSH_COUNT * maxPushBytes
+    boolean saturated =
+        sharedWindow.inFlightBytes >= (long) SHARED_WINDOW_PUSH_COUNT * maxPushBytes;
+    return inFlightBytes < (saturated ? maxPushBytes / 2 : (long) WINDOW_PUSH_COUNT * maxPushBytes)
         && (stallDeadlines.size() < WINDOW_PUSH_COUNT || queuedBytes >= maxPushBytes / 2);
   }
 
@@ -211,7 +236,7 @@ final class PushQueue {
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     int byteCount = payload.readableBytes();
     long stallDeadline = startRequest(getStallTimeout(sync));
-    inFlightBytes += byteCount;
+    addInFlightBytes(byteCount);
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
     link.call(
         Methods.PUSH,
@@ -219,7 +244,7 @@ final class PushQueue {
         payload,
         ServerLink::discardPayload,
         response -> {
-          inFlightBytes -= byteCount;
+          addInFlightBytes(-byteCount);
           acknowledgementNanos = context.getNanos();
           link.recordAcceptedPush();
           setCongested(response.getCongested());
@@ -227,7 +252,7 @@ final class PushQueue {
           listener.onAcknowledged(batch, response);
         },
         failure -> {
-          inFlightBytes -= byteCount;
+          addInFlightBytes(-byteCount);
           finishRequest(stallDeadline);
           if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
             setCongested(true);
@@ -273,6 +298,11 @@ final class PushQueue {
       link.rejectPushes(connection, failure);
     }
     copies.forEach(copy -> listener.onFailed(copy, failure));
+  }
+
+  private void addInFlightBytes(int byteCount) {
+    inFlightBytes += byteCount;
+    sharedWindow.inFlightBytes += byteCount;
   }
 
   private void setCongested(boolean isCongested) {

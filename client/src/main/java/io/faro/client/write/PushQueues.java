@@ -16,6 +16,7 @@ final class PushQueues {
   private final ServerTable servers;
   private final PushQueue.Listener listener;
   private final Map<Key, PushQueue> queues = new HashMap<>();
+  private final PushQueue.SharedWindow sharedWindow = new PushQueue.SharedWindow();
 
   PushQueues(ServerTable servers, PushQueue.Listener listener) {
     this.servers = servers;
@@ -40,8 +41,8 @@ final class PushQueues {
     queues.values().forEach(PushQueue::scheduleDrain);
   }
 
-  boolean isAnyStalled() {
-    return queues.values().stream().anyMatch(PushQueue::isStalled);
+  boolean isAnyDelaying() {
+    return queues.values().stream().anyMatch(PushQueue::isDelaying);
   }
 
   /**
@@ -64,6 +65,6 @@ final class PushQueues {
   private PushQueue getQueue(ServerLink link, boolean redirected) {
     return queues.computeIfAbsent(
         new Key(link.getServerId(), redirected),
-        key -> new PushQueue(servers, link, redirected, listener));
+        key -> new PushQueue(servers, link, redirected, sharedWindow, listener));
   }
 }

@@ -236,7 +236,9 @@ public final class Pusher implements PushQueue.Listener {
 
   /**
    * A slice moves once, to the spare primary candidate. When the whole fleet is slow, no spare has
-   * headroom and nothing moves. Only an overdue redirect moves again, and beyond the primaries.
+   * headroom and nothing moves. Only an overdue redirect moves again, and beyond the primaries. A
+   * sent copy is repeated only if the others are acknowledged; otherwise the client may be the slow
+   * part.
    */
   private void bypassServer(Slice.Copy copy) {
     Slice slice = copy.slice;
@@ -244,7 +246,7 @@ public final class Pusher implements PushQueue.Listener {
         slice.isRedirected()
             && copy.isQueued()
             && context.hasElapsed(slice.redirectStartNanos, OVERDUE_REDIRECT_AGE);
-    if (slice.hedged && !overdue) {
+    if ((slice.hedged && !overdue) || (!copy.isQueued() && !slice.awaitsOnly(copy))) {
       return;
     }
     if (copy.forwardedCopy != null && slice.copies.size() == 1) {
@@ -318,7 +320,7 @@ public final class Pusher implements PushQueue.Listener {
       return;
     }
     retryBlockedSlices();
-    if (queues.isAnyStalled()) {
+    if (queues.isAnyDelaying()) {
       unsavedSlices.forEach(this::bypassStalledServers);
     }
     if (context.hasElapsed(

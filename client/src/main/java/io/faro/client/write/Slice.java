@@ -49,6 +49,11 @@ final class Slice {
     return group.durability() == Durability.DISK ? 1 : 2;
   }
 
+  /** Returns whether every other copy is acknowledged. */
+  boolean awaitsOnly(Copy copy) {
+    return copies.stream().allMatch(other -> other == copy || other.acknowledged);
+  }
+
   boolean hasCopyInDomain(int domain) {
     for (Copy copy : copies) {
       if (copy.link.getDomain() == domain) {

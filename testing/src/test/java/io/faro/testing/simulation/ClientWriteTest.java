@@ -447,6 +447,18 @@ class ClientWriteTest extends ClientTestBase {
     assertComplete(startRead(newOtherClient()), SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatsASlowPushOnlyIfTheOtherCopyIsAcknowledged(boolean bothAreSlow) {
+    startCluster(6);
+    getServer(1).holdsAcknowledgements = true;
+    getServer(2).holdsAcknowledgements = bothAreSlow;
+    startAttempt(0, 100);
+    scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(getServer(3).pushes.isEmpty()).isEqualTo(bothAreSlow);
+  }
+
   private static void admitOnlyRedirectedPushes(ScriptedServer server) {
     server.holdsCredits = true;
     server.pushHandler =

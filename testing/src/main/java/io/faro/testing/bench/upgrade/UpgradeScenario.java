@@ -25,6 +25,7 @@ import io.faro.testing.load.OpenLoopLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -60,6 +62,8 @@ public final class UpgradeScenario extends Scenario {
   private static final int BURST_JOB_COUNT = 8;
   private static final int BURST_TASK_COUNT = 32;
   private static final double FULL_DIRTY_FRACTION = 0.8;
+  private static final double OVERLOAD_DIRTY_FRACTION = 0.65;
+  private static final Duration MAX_FILL_TIME = Duration.ofSeconds(12);
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofSmallProfile(20);
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
@@ -92,8 +96,8 @@ public final class UpgradeScenario extends Scenario {
       converter = FaroBench.SizeConverter.class,
       description =
           "Bytes per server, before replication, that extra jobs write at full speed after the"
-              + " undisturbed periods. The upgrade starts when buffers are 80%% dirty or the burst"
-              + " has been read.")
+              + " undisturbed periods. The upgrade starts when buffers are 80%% dirty, 12 s after they"
+              + " were 65%% dirty, or when the burst has been read.")
   private long burstBytesPerServer;
 
   @Option(names = "--shard-count", description = "The number of processes that share the load.")
@@ -185,10 +189,7 @@ public final class UpgradeScenario extends Scenario {
       Future<UpgradeTrigger.Result> upgrade =
           scheduler.schedule(
               () -> {
-                Polling.waitUntil(
-                    "full buffers or the end of the burst",
-                    Duration.ofHours(1),
-                    () -> burst.isDone() || observer.getMeanDirtyFraction() >= FULL_DIRTY_FRACTION);
+                awaitFullBuffers(observer, burst);
                 return trigger.runUpgrade(service, observer, serverCount, shardIndex == 0);
               },
               upgradeDelayMillis,
@@ -220,6 +221,23 @@ public final class UpgradeScenario extends Scenario {
       scheduler.shutdownNow();
       scheduler.awaitTermination(10, SECONDS);
     }
+  }
+
+  /** Full servers block writers before the others fill, so the mean may stop short of 80%. */
+  private static void awaitFullBuffers(UpgradeObserver observer, Future<?> burst)
+      throws InterruptedException, TimeoutException {
+    Polling.waitUntil(
+        "flow control or the end of the burst",
+        Duration.ofHours(1),
+        () -> burst.isDone() || observer.getMeanDirtyFraction() >= OVERLOAD_DIRTY_FRACTION);
+    Instant deadline = Instant.now().plus(MAX_FILL_TIME);
+    Polling.waitUntil(
+        "full buffers",
+        Duration.ofHours(1),
+        () ->
+            burst.isDone()
+                || observer.getMeanDirtyFraction() >= FULL_DIRTY_FRACTION
+                || Instant.now().isAfter(deadline));
   }
 
   /** Runs jobs without compute time, whose data stays unread for half a period. */
