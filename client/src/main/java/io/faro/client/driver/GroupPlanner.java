@@ -25,11 +25,15 @@ final class GroupPlanner {
   /** What one replica of this shuffle adds to a server's load, whose scale is 0 to 255. */
   private static final int REPLICA_LOAD = 32;
 
+  /** The reported load of a server that is full, is not serving, or restarts soon. */
+  private static final int MIN_AVOIDED_LOAD = 254;
+
   private static final int MAX_SAMPLES = 16;
 
   private final RandomGenerator random;
   private final List<Member> members;
   private final List<Member> activeMembers;
+  private final List<Member> preferredMembers;
   private final int domainCount;
   private final ByteString reportedLoads;
   private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
@@ -42,6 +46,10 @@ final class GroupPlanner {
     IntSummaryStatistics domains = members.stream().mapToInt(Member::domain).summaryStatistics();
     this.domainCount = domains.getMax() - domains.getMin() + 1;
     this.reportedLoads = reportedLoads;
+    List<Member> unavoided =
+        activeMembers.stream().filter(member -> computeLoad(member) < MIN_AVOIDED_LOAD).toList();
+    // A minority cannot take the load of the others.
+    this.preferredMembers = 2 * unavoided.size() > activeMembers.size() ? unavoided : activeMembers;
   }
 
   /**
@@ -71,7 +79,8 @@ final class GroupPlanner {
       // Upgrades restart the domains in order. If the replicas are many waves apart, one of them
       // usually keeps a job's blocks in memory until they are read.
       int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
-      Member selected = selectLessLoaded(activeMembers, pinned, minDistance);
+      Member selected = selectLessLoaded(preferredMembers, pinned, minDistance);
+      selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, minDistance);
       selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, 1);
       selected = selected != null ? selected : selectLessLoaded(members, pinned, 1);
       if (selected == null) {

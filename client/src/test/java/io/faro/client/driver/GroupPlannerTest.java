@@ -8,6 +8,7 @@ import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,19 @@ class GroupPlannerTest {
     for (int count = 0; count < 200; count++) {
       assertThat(planGroups(clusterMap, 1, 0, loads).get(0)).doesNotContain(3);
     }
+  }
+
+  @Test
+  void pinsNoServerThatRestartsSoonUnlessMostAreAvoided() {
+    ClusterMap clusterMap = newClusterMap(20, 20, Set.of());
+    byte[] loads = new byte[21];
+    Arrays.fill(loads, 1, 6, (byte) 254);
+    assertThat(planGroups(clusterMap, 60, 1L << 40, ByteString.copyFrom(loads)))
+        .allSatisfy(serverIds -> assertThat(serverIds.subList(0, 2)).allMatch(id -> id > 5));
+
+    Arrays.fill(loads, 1, 19, (byte) 255);
+    assertThat(planGroups(clusterMap, 60, 1L << 40, ByteString.copyFrom(loads)))
+        .anySatisfy(serverIds -> assertThat(serverIds.get(0)).isLessThan(19));
   }
 
   @Test

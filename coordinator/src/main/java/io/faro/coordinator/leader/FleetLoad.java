@@ -10,7 +10,6 @@ import io.faro.transport.proto.ServerPhase;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 
 /**
  * A summary of the last heartbeats.
@@ -29,9 +28,11 @@ record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBy
   /** Disk use below this fraction does not affect placement. */
   private static final double DISK_USE_THRESHOLD = 0.5;
 
-  /** {@code avoidedServerIds} count as full, so that few new groups add to what they must flush. */
-  static FleetLoad compute(
-      ClusterState state, Membership membership, Set<Integer> avoidedServerIds) {
+  /**
+   * Avoided servers count as full. One that flushes ahead counts as at least as dirty as the mean
+   * of those that do not, because it would otherwise attract more writes than its disk can take.
+   */
+  static FleetLoad compute(ClusterState state, Membership membership, UpcomingServers upcoming) {
     List<ServerRecord> servingServers = new ArrayList<>();
     byte[] loads = new byte[state.getCluster().getNextServerId()];
     Arrays.fill(loads, (byte) NOT_SERVING);
@@ -53,13 +54,22 @@ record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBy
         loads[Membership.getId(server)] = UNKNOWN;
       }
     }
+    double usualDirtyFraction =
+        servingServers.stream()
+            .filter(server -> !upcoming.flushAheadIds().contains(Membership.getId(server)))
+            .map(server -> membership.getActivity(server).getHeartbeat().getLoad())
+            .mapToDouble(FleetLoad::getDirtyFraction)
+            .average()
+            .orElse(0);
     for (ServerRecord server : servingServers) {
       int serverId = Membership.getId(server);
+      double minDirtyFraction =
+          upcoming.flushAheadIds().contains(serverId) ? usualDirtyFraction : 0;
       loads[serverId] =
           (byte)
-              (avoidedServerIds.contains(serverId)
+              (upcoming.avoidedIds().contains(serverId)
                   ? FULL
-                  : computeLoad(membership.getActivity(server), maxPushRate));
+                  : computeLoad(membership.getActivity(server), minDirtyFraction, maxPushRate));
     }
     return new FleetLoad(
         ByteString.copyFrom(loads),
@@ -79,9 +89,11 @@ record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBy
   }
 
   /** Returns the mean of buffer use and relative push rate, or the disk use if that is higher. */
-  private static int computeLoad(ServerActivity activity, double maxPushRate) {
+  private static int computeLoad(
+      ServerActivity activity, double minDirtyFraction, double maxPushRate) {
     ServerLoad load = activity.getHeartbeat().getLoad();
-    double traffic = (getDirtyFraction(load) + activity.getPushBytesPerSecond() / maxPushRate) / 2;
+    double dirtyFraction = Math.max(minDirtyFraction, getDirtyFraction(load));
+    double traffic = (dirtyFraction + activity.getPushBytesPerSecond() / maxPushRate) / 2;
     long storedBytes = getStoredBytes(load);
     double diskUse = (double) storedBytes / Math.max(1, storedBytes + getFreeBytes(load));
     double diskPressure = (diskUse - DISK_USE_THRESHOLD) / (1 - DISK_USE_THRESHOLD);

@@ -74,7 +74,7 @@ final class Leader {
     upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
-    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getAvoidedServerIds());
+    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getUpcomingServers());
   }
 
   /** Runs {@code operation}, and releases its result or failure once its changes are committed. */
@@ -92,7 +92,7 @@ final class Leader {
 
   void tick() {
     membership.tick();
-    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getAvoidedServerIds());
+    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getUpcomingServers());
     applications.tick(fleetLoad);
     groupAdministration.tick();
     advanceControllers();
@@ -123,7 +123,8 @@ final class Leader {
         .setMemberList(
             membership.mapEncoder.encodeUpdate(
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
-        .setFlushAhead(upgradeController.shouldFlushAhead(request.getServerId()))
+        .setFlushAhead(
+            upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
         .setDiskFormat(state.getCluster().getDiskFormat())
@@ -175,7 +176,7 @@ final class Leader {
   private RenewLeaseResponse describeLease(RenewLeaseRequest request) {
     // The loads may be one tick old, but must cover every server of the map.
     if (fleetLoad.serverLoads().size() != state.getCluster().getNextServerId()) {
-      fleetLoad = FleetLoad.compute(state, membership, upgradeController.getAvoidedServerIds());
+      fleetLoad = FleetLoad.compute(state, membership, upgradeController.getUpcomingServers());
     }
     return RenewLeaseResponse.newBuilder()
         .setMemberList(

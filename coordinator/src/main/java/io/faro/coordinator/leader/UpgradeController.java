@@ -19,10 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,17 +37,6 @@ final class UpgradeController {
    */
   private static final int WAVE_SPACING_FACTOR = 2;
 
-  /** At peak load, a disk's spare bandwidth needs about this long to clear the dirty bytes. */
-  private static final long FLUSH_AHEAD_MILLIS = 60_000;
-
-  /** Flushing ahead writes smaller runs, so it is limited to 8 of the 20 domains. */
-  private static final int MAX_FLUSH_AHEAD_WAVES = 8;
-
-  /**
-   * New groups avoid at most this share of the servers, or one wave; the others take their load.
-   */
-  private static final double MAX_AVOIDED_SERVER_SHARE = 0.25;
-
   private final LeaderClock clock;
   private final StateWriter writer;
   private final ClusterState state;
@@ -60,8 +45,7 @@ final class UpgradeController {
   private final ServerVerifier verifier;
   private final Applications applications;
   private final CoordinatorUpgrader coordinatorUpgrader;
-  private Set<Integer> flushAheadServerIds = Set.of();
-  private Set<Integer> avoidedServerIds = Set.of();
+  private UpcomingServers upcomingServers = UpcomingServers.NONE;
   private String waitingReason = "";
   private long lastWaveEndMillis;
   private long lastProgressMillis;
@@ -102,18 +86,13 @@ final class UpgradeController {
     if (clock.getMillis() - lastProgressMillis > ADMISSION_TIMEOUT_MILLIS) {
       editor.pauseForFailure("no restart was admitted for an hour: " + editor.getWaitingReason());
     }
-    updateFlushAhead(editor);
+    updateUpcomingServers(editor);
     waitingReason = editor.getWaitingReason();
     editor.writeIfChanged(writer);
   }
 
-  boolean shouldFlushAhead(int serverId) {
-    return flushAheadServerIds.contains(serverId);
-  }
-
-  /** Returns the servers that restart so soon that new groups should avoid them. */
-  Set<Integer> getAvoidedServerIds() {
-    return avoidedServerIds;
+  UpcomingServers getUpcomingServers() {
+    return upcomingServers;
   }
 
   UpgradeStatus describeUpgrade() {
@@ -316,42 +295,20 @@ final class UpgradeController {
         : registration.getIncarnation();
   }
 
-  /** Selects the waves that start within the flush-ahead time, at the pace of the last wave. */
-  private void updateFlushAhead(UpgradeEditor editor) {
-    long waveCount =
-        Math.min(
-            MAX_FLUSH_AHEAD_WAVES,
-            1 + FLUSH_AHEAD_MILLIS / Math.max(1, editor.getLastWaveMillis()));
-    List<List<UpgradeStep.Builder>> waves =
-        planWaves(editor).stream()
-            .limit(Math.min(waveCount, editor.getAllowedWaveCount()))
+  private void updateUpcomingServers(UpgradeEditor editor) {
+    UpcomingServers updated =
+        UpcomingServers.select(
+            planWaves(editor).stream().limit(editor.getAllowedWaveCount()).toList(),
+            editor.estimateWaveMillis(clock.getEpochMillis()),
+            state.getServers().size());
+    List<Integer> addedIds =
+        updated.flushAheadIds().stream()
+            .filter(serverId -> !upcomingServers.flushAheadIds().contains(serverId))
             .toList();
-    Set<Integer> serverIds = collectServerIds(waves.stream());
-    avoidedServerIds = selectAvoidedServerIds(waves);
-    if (!serverIds.equals(flushAheadServerIds)) {
-      membership.requestHeartbeats(
-          serverIds.stream().filter(serverId -> !shouldFlushAhead(serverId)).toList());
-      flushAheadServerIds = serverIds;
+    if (!addedIds.isEmpty()) {
+      membership.requestHeartbeats(addedIds);
     }
-  }
-
-  /** A flush-ahead ends only if the server takes less than its disk writes. */
-  private Set<Integer> selectAvoidedServerIds(List<List<UpgradeStep.Builder>> waves) {
-    double maxServerCount = MAX_AVOIDED_SERVER_SHARE * state.getServers().size();
-    int waveCount = 0;
-    int serverCount = 0;
-    for (List<UpgradeStep.Builder> wave : waves) {
-      serverCount += wave.size();
-      waveCount += waveCount == 0 || serverCount <= maxServerCount ? 1 : 0;
-    }
-    return collectServerIds(waves.stream().limit(waveCount));
-  }
-
-  private static Set<Integer> collectServerIds(Stream<List<UpgradeStep.Builder>> waves) {
-    return waves
-        .flatMap(List::stream)
-        .map(UpgradeStep.Builder::getServerId)
-        .collect(Collectors.toCollection(TreeSet::new));
+    upcomingServers = updated;
   }
 
   private ServerRecord getServer(UpgradeStepOrBuilder step) {

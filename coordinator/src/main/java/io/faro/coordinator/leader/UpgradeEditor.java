@@ -7,6 +7,7 @@ import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,10 +79,20 @@ final class UpgradeEditor {
 
   /** Returns the duration of the last finished wave, or 0. */
   long getLastWaveMillis() {
-    return status.getWavesList().stream()
-        .filter(wave -> wave.getEndEpochMillis() != 0)
-        .mapToLong(wave -> wave.getEndEpochMillis() - wave.getStartEpochMillis())
-        .reduce(0, (earlier, later) -> later);
+    return listFinishedWaveMillis().reduce(0, (earlier, later) -> later);
+  }
+
+  /**
+   * Returns the expected duration of the next waves: that of the shortest so far, or the time since
+   * the last one started if that is longer.
+   */
+  long estimateWaveMillis(long nowEpochMillis) {
+    long shortestMillis = listFinishedWaveMillis().min().orElse(0);
+    long lastStartMillis =
+        status.getWavesCount() == 0
+            ? status.getStartEpochMillis()
+            : status.getWaves(status.getWavesCount() - 1).getStartEpochMillis();
+    return Math.max(shortestMillis, nowEpochMillis - lastStartMillis);
   }
 
   /** Pauses the upgrade if it has run its {@code max_waves}, and returns whether it did. */
@@ -118,5 +129,11 @@ final class UpgradeEditor {
     if (!updated.equals(original.getStatus())) {
       writer.write(Change.newBuilder().setPutUpgrade(original.toBuilder().setStatus(updated)));
     }
+  }
+
+  private LongStream listFinishedWaveMillis() {
+    return status.getWavesList().stream()
+        .filter(wave -> wave.getEndEpochMillis() != 0)
+        .mapToLong(wave -> wave.getEndEpochMillis() - wave.getStartEpochMillis());
   }
 }

@@ -92,7 +92,7 @@ class UpgradeTest {
     runCommand(commands -> commands.startUpgrade(newRequest("").build()));
     cluster.runSeconds(5);
 
-    assertThat(listFlushingServers()).hasSize(8);
+    assertThat(listFlushingServers()).hasSize(11);
     RenewLeaseRequest renewal =
         RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
     assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
