@@ -12,13 +12,16 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
-/** Copies selected blocks out of the buffer or a segment. Thread-safe. */
+/** Loads selected blocks from the buffer or a segment. Thread-safe. */
 final class BlockLoader {
   /** Reading over a gap of unselected blocks up to this size is cheaper than another read. */
   private static final int MAX_GAP_BYTES = 16 << 10;
 
   private static final int MAX_SPAN_BYTES = 1 << 20;
   private static final int MIN_EXTENT_BYTES = 64 << 10;
+
+  /** Shorter extents of the buffer are copied, which costs less than a shared buffer for each. */
+  private static final int MIN_SHARED_EXTENT_BYTES = 8 << 10;
 
   private final StoreContext context;
 
@@ -39,7 +42,7 @@ final class BlockLoader {
       for (Selection selection : selections) {
         if (isLargeExtent(selection)) {
           parts.add(loadExtent(selection, files));
-        } else {
+        } else if (verifyMemory || !tryShare(selection, parts)) {
           scattered.add(selection);
         }
       }
@@ -58,6 +61,29 @@ final class BlockLoader {
     return parts.size() == 1
         ? parts.get(0)
         : Unpooled.wrappedBuffer(parts.size(), parts.toArray(ByteBuf[]::new));
+  }
+
+  /** Adds the blocks to {@code parts} without a copy, if they are in long extents of the buffer. */
+  private boolean tryShare(Selection selection, List<ByteBuf> parts) {
+    RunMemory memory = selection.source.memory();
+    int byteCount = selection.getByteCount();
+    int minExtentBytes = Math.min(MIN_SHARED_EXTENT_BYTES, context.settings.pageBytes());
+    if (memory == null || byteCount < minExtentBytes) {
+      return false;
+    }
+    int[] extents = memory.listExtents(selection::getEntryIndex, selection.size());
+    int firstPart = parts.size();
+    boolean shared = byteCount / (extents.length / 2) >= minExtentBytes;
+    for (int index = 0; shared && index < extents.length; index += 2) {
+      shared = memory.bytes.tryShare(extents[index], extents[index + 1], parts);
+    }
+    if (shared) {
+      context.memoryReadBytes.add(byteCount);
+    }
+    while (!shared && parts.size() > firstPart) {
+      parts.remove(parts.size() - 1).release();
+    }
+    return shared;
   }
 
   /** Returns whether the blocks are adjacent in a segment, and worth a buffer of their own. */
@@ -134,16 +160,14 @@ final class BlockLoader {
       context.diskReadBytes.add(readSegment(selection, files, output, start) - start);
       return removeCorrupt(selection, output, start);
     }
-    ByteBuffer target = output.duplicate().position(start);
-    memory.forEachExtent(
-        selection::getEntryIndex,
-        selection.size(),
-        (offset, length) -> {
-          memory.bytes.read(offset, target, target.position(), length);
-          target.position(target.position() + length);
-        });
-    context.memoryReadBytes.add(target.position() - start);
-    return verifyMemory ? removeCorrupt(selection, output, start) : target.position();
+    int[] extents = memory.listExtents(selection::getEntryIndex, selection.size());
+    int end = start;
+    for (int index = 0; index < extents.length; index += 2) {
+      memory.bytes.read(extents[index], output, end, extents[index + 1]);
+      end += extents[index + 1];
+    }
+    context.memoryReadBytes.add(end - start);
+    return verifyMemory ? removeCorrupt(selection, output, start) : end;
   }
 
   private int loadWithReadAhead(

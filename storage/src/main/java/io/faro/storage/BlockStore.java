@@ -72,7 +72,8 @@ public interface BlockStore extends AutoCloseable {
 
   /**
    * Returns those of {@code entries} that are readable, in any order. The caller releases the
-   * buffer. Blocks from disk are verified; corrupt ones are omitted and reported to the listener.
+   * buffer, and must not modify it. Blocks from disk are verified; corrupt ones are omitted and
+   * reported to the listener.
    */
   default CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries) {
     return fetch(shuffle, entries, false);

@@ -1,7 +1,7 @@
 package io.faro.storage;
 
 import io.faro.storage.buffer.PagedBytes;
-import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -35,29 +35,27 @@ final class RunMemory {
     this.createdNanos = createdNanos;
   }
 
-  /** Receives a range of {@link #bytes}. */
-  interface ExtentConsumer {
-    void accept(int offset, int length) throws IOException;
-  }
-
   /**
-   * Passes the blocks of some entries to {@code consumer}, joining those that are adjacent.
+   * Returns the blocks of some entries as ranges of {@link #bytes}, joining those that are
+   * adjacent: the offset and then the length of each range.
    *
    * @param entries maps 0 to {@code count - 1} to entry indexes
    */
-  void forEachExtent(IntUnaryOperator entries, int count, ExtentConsumer consumer)
-      throws IOException {
-    int start = 0;
-    int end = 0;
+  int[] listExtents(IntUnaryOperator entries, int count) {
+    int[] extents = new int[16];
+    int size = 0;
+    int end = -1;
     for (int index = 0; index < count; index++) {
       long location = bytes.getLong(locationsOffset + entries.applyAsInt(index) * Long.BYTES);
       int offset = (int) (location >>> Integer.SIZE);
       if (offset != end) {
-        consumer.accept(start, end - start);
-        start = offset;
+        extents = size < extents.length ? extents : Arrays.copyOf(extents, 4 * size);
+        extents[size] = offset;
+        size += 2;
       }
+      extents[size - 1] += (int) location;
       end = offset + (int) location;
     }
-    consumer.accept(start, end - start);
+    return Arrays.copyOf(extents, size);
   }
 }

@@ -58,10 +58,10 @@ final class SegmentWriter {
   private void appendBuffered(RunDescriptor run, RunMemory memory) throws IOException {
     ByteSource pages = memory.bytes::read;
     append(pages, run.summary().dataBytes(), run.indexBytes());
-    memory.forEachExtent(
-        entry -> entry,
-        run.summary().blockCount(),
-        (offset, length) -> append(pages, offset, length));
+    int[] extents = memory.listExtents(entry -> entry, run.summary().blockCount());
+    for (int index = 0; index < extents.length; index += 2) {
+      append(pages, extents[index], extents[index + 1]);
+    }
   }
 
   /** The index and the blocks are copied unverified, and keep their checksums. */

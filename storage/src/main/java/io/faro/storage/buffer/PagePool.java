@@ -1,23 +1,34 @@
 package io.faro.storage.buffer;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.buffer.UnpooledDirectByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Off-heap pages, in slabs that are allocated on first use. Thread-safe.
  *
  * <p>The capacity only limits {@link #preallocate}. Callers enforce it when they admit data, so
  * that work which was already admitted never waits for a page.
+ *
+ * <p>A page is free when its owner has freed it and every buffer that shares it is released.
  */
 public final class PagePool {
   private static final int MAX_SLAB_BYTES = 32 << 20;
+
+  /** Shared buffers retain at most this fraction of the capacity, however slow their readers. */
+  private static final int SHARED_CAPACITY_DIVISOR = 8;
 
   private final long capacityBytes;
   private final int pageShift;
   private final int slabShift;
   private volatile ByteBuffer[] slabs = new ByteBuffer[0];
   private int[] freePages = new int[0];
+  private int[] referenceCounts = new int[0];
   private int freePageCount;
+  private int sharedPageCount;
   private int pendingSlabCount;
 
   /** Creates an empty pool. {@code pageBytes} is a power of two. */
@@ -70,13 +81,38 @@ public final class PagePool {
     ensureFree((long) (toIndex - fromIndex) << pageShift);
     for (int index = fromIndex; index < toIndex; index++) {
       pages[index] = freePages[--freePageCount];
+      referenceCounts[pages[index]] = 1;
     }
   }
 
   synchronized void free(int[] pages, int pageCount) {
     for (int index = pageCount - 1; index >= 0; index--) {
-      freePages[freePageCount++] = pages[index];
+      releasePage(pages[index]);
     }
+  }
+
+  /**
+   * Returns a buffer that retains {@code length} bytes from {@code pageOffset} of {@code
+   * firstPage}, which lie in one slab. Returns null if too many pages are shared.
+   */
+  @Nullable ByteBuf tryShare(int firstPage, int pageOffset, int length) {
+    int pageCount = (int) (roundUp((long) pageOffset + length) >>> pageShift);
+    if (!tryRetainPages(firstPage, pageCount)) {
+      return null;
+    }
+    ByteBuffer view = getSlab(firstPage).slice(getSlabOffset(firstPage) + pageOffset, length);
+    return new UnpooledDirectByteBuf(UnpooledByteBufAllocator.DEFAULT, view, length) {
+      @Override
+      protected void deallocate() {
+        super.deallocate();
+        releaseSharedPages(firstPage, pageCount);
+      }
+    };
+  }
+
+  /** Returns whether the memory of {@code nextPage} follows that of {@code page}. */
+  boolean isAdjacent(int page, int nextPage) {
+    return nextPage == page + 1 && getSlabOffset(nextPage) != 0;
   }
 
   int getPageShift() {
@@ -95,6 +131,31 @@ public final class PagePool {
     return (page & ((1 << slabShift) - 1)) << pageShift;
   }
 
+  private synchronized boolean tryRetainPages(int firstPage, int pageCount) {
+    if ((long) (sharedPageCount + pageCount) << pageShift
+        > capacityBytes / SHARED_CAPACITY_DIVISOR) {
+      return false;
+    }
+    sharedPageCount += pageCount;
+    for (int page = firstPage; page < firstPage + pageCount; page++) {
+      referenceCounts[page]++;
+    }
+    return true;
+  }
+
+  private synchronized void releaseSharedPages(int firstPage, int pageCount) {
+    sharedPageCount -= pageCount;
+    for (int page = firstPage + pageCount - 1; page >= firstPage; page--) {
+      releasePage(page);
+    }
+  }
+
+  private void releasePage(int page) {
+    if (--referenceCounts[page] == 0) {
+      freePages[freePageCount++] = page;
+    }
+  }
+
   private long getSlabBytes() {
     return 1L << (slabShift + pageShift);
   }
@@ -104,6 +165,7 @@ public final class PagePool {
     int endPage = firstPage + (1 << slabShift);
     if (endPage > freePages.length) {
       freePages = Arrays.copyOf(freePages, Math.max(endPage, 2 * freePages.length));
+      referenceCounts = Arrays.copyOf(referenceCounts, freePages.length);
     }
     for (int page = endPage - 1; page >= firstPage; page--) {
       freePages[freePageCount++] = page;

@@ -1,7 +1,9 @@
 package io.faro.storage.buffer;
 
+import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A growing byte sequence in the pages of a pool.
@@ -75,6 +77,31 @@ public final class PagedBytes {
           byteCount);
       copied += byteCount;
     }
+  }
+
+  /**
+   * Adds buffers that share the pages of a range to {@code parts}. They stay valid after {@link
+   * #free}, so the range must not be written again.
+   *
+   * @return false if the pool shares too many pages; a prefix of the range may have been added
+   */
+  public boolean tryShare(int offset, int length, List<ByteBuf> parts) {
+    int[] table = pages;
+    int end = offset + length;
+    for (int start = offset; start < end; ) {
+      int endIndex = (start >>> pageShift) + 1;
+      while (endIndex << pageShift < end && pool.isAdjacent(table[endIndex - 1], table[endIndex])) {
+        endIndex++;
+      }
+      int byteCount = Math.min(end, endIndex << pageShift) - start;
+      ByteBuf part = pool.tryShare(table[start >>> pageShift], start & pageMask, byteCount);
+      if (part == null) {
+        return false;
+      }
+      parts.add(part);
+      start += byteCount;
+    }
+    return true;
   }
 
   /** Returns the value at {@code offset}, which is a multiple of 8. */
