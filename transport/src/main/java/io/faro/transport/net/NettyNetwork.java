@@ -30,11 +30,12 @@ import java.util.function.Function;
 public final class NettyNetwork implements Network {
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 16_384;
-  private static final long MAX_IDLE_PAYLOAD_BYTES = 64 << 20;
+  private static final long SPARE_PAYLOAD_BYTES = 64 << 20;
+  private static final long TRIM_INTERVAL_SECONDS = 10;
 
   private final Tls tls;
   private final EventLoopGroup group;
-  private final ByteBufAllocator allocator = new PayloadAllocator(MAX_IDLE_PAYLOAD_BYTES);
+  private final PayloadAllocator allocator = new PayloadAllocator(SPARE_PAYLOAD_BYTES);
 
   /** Name lookups block, so they must not run on an I/O thread. */
   private final ExecutorService resolver =
@@ -49,6 +50,8 @@ public final class NettyNetwork implements Network {
             threadCount,
             new DefaultThreadFactory("faro-io", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group.scheduleWithFixedDelay(
+        allocator::trim, TRIM_INTERVAL_SECONDS, TRIM_INTERVAL_SECONDS, TimeUnit.SECONDS);
     if (tls.isEnabled()) {
       group.scheduleWithFixedDelay(tls::refresh, 1, 1, TimeUnit.SECONDS);
     }

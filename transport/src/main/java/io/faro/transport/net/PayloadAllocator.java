@@ -19,20 +19,26 @@ import org.jspecify.annotations.Nullable;
  * Recycles large direct buffers, and leaves the others to Netty. Netty's allocators return the
  * memory of buffers of a megabyte or more to the operating system, so that every payload would pay
  * for zeroing and page faults (journal/transport.md).
+ *
+ * <p>Released buffers are kept until {@link #trim} finds them unused. A new buffer replaces idle
+ * ones of other sizes, so the total stays within the peak use plus {@code spareBytes}.
  */
 final class PayloadAllocator extends AbstractByteBufAllocator {
   private static final int MIN_RECYCLED_BYTES = 64 << 10;
   private static final int MAX_RECYCLED_BYTES =
       Math.max(Limits.MAX_PUSH_BYTES, Limits.MAX_FETCH_BYTES);
 
-  private final long maxIdleBytes;
+  private final long spareBytes;
   private final Map<Integer, Deque<CleanableDirectBuffer>> idleBuffersByCapacity = new HashMap<>();
   private long idleBytes;
 
-  /** Creates an allocator that keeps at most {@code maxIdleBytes} of unused buffers. */
-  PayloadAllocator(long maxIdleBytes) {
+  /** The lowest {@link #idleBytes} since the last {@link #trim}. */
+  private long unusedBytes;
+
+  /** Creates an allocator that keeps up to {@code spareBytes} of idle buffers indefinitely. */
+  PayloadAllocator(long spareBytes) {
     super(true);
-    this.maxIdleBytes = maxIdleBytes;
+    this.spareBytes = spareBytes;
   }
 
   @Override
@@ -63,6 +69,16 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
     return true;
   }
 
+  /** Frees as many bytes as no allocation has needed since the last call. */
+  synchronized void trim() {
+    freeIdleBuffers(unusedBytes);
+    unusedBytes = idleBytes;
+  }
+
+  synchronized long getIdleBytes() {
+    return idleBytes;
+  }
+
   /** Size classes are the powers of two and their multiples by 1.5. */
   private static int roundUpToSizeClass(int byteCount) {
     int step = Integer.highestOneBit(byteCount) / 2;
@@ -72,24 +88,34 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
   private synchronized @Nullable CleanableDirectBuffer takeIdleBuffer(int capacity) {
     Deque<CleanableDirectBuffer> buffers = idleBuffersByCapacity.get(capacity);
     if (buffers == null || buffers.isEmpty()) {
+      freeIdleBuffers(capacity);
       return null;
     }
-    idleBytes -= capacity;
+    removeIdleBytes(capacity);
     return buffers.pop();
   }
 
-  /** Over the limit, the size class that holds the most bytes frees its oldest buffer. */
   private synchronized void addIdleBuffer(CleanableDirectBuffer memory) {
     int capacity = memory.buffer().capacity();
     idleBuffersByCapacity.computeIfAbsent(capacity, key -> new ArrayDeque<>()).push(memory);
     idleBytes += capacity;
-    while (idleBytes > maxIdleBytes) {
+  }
+
+  /** The size class that holds the most bytes frees its oldest buffer first. */
+  private void freeIdleBuffers(long byteCount) {
+    long targetBytes = Math.max(spareBytes, idleBytes - byteCount);
+    while (idleBytes > targetBytes) {
       Map.Entry<Integer, Deque<CleanableDirectBuffer>> largestClass =
           Collections.max(
               idleBuffersByCapacity.entrySet(),
               Comparator.comparingLong(entry -> (long) entry.getKey() * entry.getValue().size()));
       largestClass.getValue().removeLast().clean();
-      idleBytes -= largestClass.getKey();
+      removeIdleBytes(largestClass.getKey());
     }
+  }
+
+  private void removeIdleBytes(int byteCount) {
+    idleBytes -= byteCount;
+    unusedBytes = Math.min(unusedBytes, idleBytes);
   }
 }

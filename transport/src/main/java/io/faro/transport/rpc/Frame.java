@@ -48,11 +48,11 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
   }
 
   ByteBuf encode() {
-    ByteBuffer prefix = ByteBuffer.allocate(PREFIX_BYTES);
-    prefix.putShort(MAGIC).put(VERSION).put((byte) kind).putShort((short) methodId);
-    prefix.putInt(requestId).putInt(header.length).putInt(payloadLength);
-    prefix.putInt(Checksums.computeCrc32c(header, header.length));
-    prefix.putInt(Checksums.computeCrc32c(prefix.array(), PREFIX_CHECKSUM_OFFSET));
-    return Unpooled.wrappedBuffer(prefix.array(), header);
+    ByteBuffer bytes = ByteBuffer.allocate(PREFIX_BYTES + header.length);
+    bytes.putShort(MAGIC).put(VERSION).put((byte) kind).putShort((short) methodId);
+    bytes.putInt(requestId).putInt(header.length).putInt(payloadLength);
+    bytes.putInt(Checksums.computeCrc32c(header, header.length));
+    bytes.putInt(Checksums.computeCrc32c(bytes.array(), PREFIX_CHECKSUM_OFFSET));
+    return Unpooled.wrappedBuffer(bytes.put(header).array());
   }
 }
