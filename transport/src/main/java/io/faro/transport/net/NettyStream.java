@@ -4,20 +4,15 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.faro.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.RecvByteBufAllocator;
-import io.netty.util.UncheckedBooleanSupplier;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Adapts a Netty channel to {@link ByteStream} and {@link StreamHandler}. */
 final class NettyStream implements ByteStream, EventLoop {
@@ -34,7 +29,7 @@ final class NettyStream implements ByteStream, EventLoop {
   void attach(Function<ByteStream, StreamHandler> handlerFactory, boolean directReads) {
     StreamHandler handler = handlerFactory.apply(this);
     if (directReads) {
-      channel.config().setRecvByteBufAllocator(new DirectReadAllocator(handler));
+      channel.config().setRecvByteBufAllocator(new DirectReadAllocator(channel, handler));
     }
     channel.closeFuture().addListener(future -> execute(() -> handler.onClosed(closeReason)));
     channel
@@ -116,45 +111,6 @@ final class NettyStream implements ByteStream, EventLoop {
       return () -> future.cancel(false);
     } catch (RejectedExecutionException e) {
       return () -> {};
-    }
-  }
-
-  /** Reads into the handler's buffer when it offers one, and otherwise into an adaptive buffer. */
-  private static final class DirectReadAllocator extends AdaptiveRecvByteBufAllocator {
-    private final StreamHandler handler;
-
-    DirectReadAllocator(StreamHandler handler) {
-      super(512, 2048, 32 << 10);
-      this.handler = handler;
-    }
-
-    @Override
-    @SuppressWarnings("deprecation") // The interface's return type is deprecated.
-    public RecvByteBufAllocator.Handle newHandle() {
-      return new DirectReadHandle((ExtendedHandle) super.newHandle(), handler);
-    }
-  }
-
-  private static final class DirectReadHandle extends RecvByteBufAllocator.DelegatingHandle
-      implements RecvByteBufAllocator.ExtendedHandle {
-    private final RecvByteBufAllocator.ExtendedHandle adaptiveHandle;
-    private final StreamHandler handler;
-
-    DirectReadHandle(RecvByteBufAllocator.ExtendedHandle adaptiveHandle, StreamHandler handler) {
-      super(adaptiveHandle);
-      this.adaptiveHandle = adaptiveHandle;
-      this.handler = handler;
-    }
-
-    @Override
-    public ByteBuf allocate(ByteBufAllocator allocator) {
-      @Nullable ByteBuf buffer = handler.acquireReadBuffer();
-      return buffer != null ? buffer : super.allocate(allocator);
-    }
-
-    @Override
-    public boolean continueReading(UncheckedBooleanSupplier maybeMoreData) {
-      return adaptiveHandle.continueReading(maybeMoreData);
     }
   }
 }
