@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -51,6 +52,10 @@ final class Reader {
     List<Run> runs = new ArrayList<>();
     Snapshot snapshot =
         pinRuns(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
+    // Repair locates without inline blocks, and may do so while maps are writing.
+    if (query.maxInlineBytes() > 0) {
+      context.lock.run(() -> indexOnFirstRead(query.shuffle()));
+    }
     long nextRunId = runs.size() < MAX_PAGE_RUNS ? 0 : runs.get(MAX_PAGE_RUNS - 1).id + 1;
     return read.search(
             snapshot.runs,
@@ -90,6 +95,23 @@ final class Reader {
               ? new Snapshot(List.of(), 0)
               : new Snapshot(read.pin(chooser.apply(shuffle)), shuffle.deletedBelowAttemptId);
         });
+  }
+
+  /**
+   * Indexes a shuffle's open runs in partition order, in which they are usually read. Otherwise all
+   * readers would wait for each group in turn. Call it with the store lock held.
+   */
+  private void indexOnFirstRead(ShuffleKey key) {
+    Shuffle shuffle = catalog.findShuffle(key);
+    if (shuffle != null && !shuffle.read) {
+      shuffle.read = true;
+      buffer.sealInSequence(
+          shuffle.groups.values().stream()
+              .map(group -> group.lastRun)
+              .filter(Objects::nonNull)
+              .sorted(Comparator.comparingInt(run -> run.summary.minPartition()))
+              .toList().iterator());
+    }
   }
 
   /** Fills {@code runs} with the first runs from {@code firstRunId} that may match. */

@@ -8,6 +8,7 @@ import io.faro.storage.buffer.PagedBytes;
 import io.faro.storage.buffer.RunSorter;
 import io.faro.storage.format.IndexDirectory;
 import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +99,18 @@ final class RunBuffer {
       }
     }
     return indexed;
+  }
+
+  /** Seals those of {@code runs} that are open, one at a time, which leaves indexers for others. */
+  void sealInSequence(Iterator<Run> runs) {
+    while (runs.hasNext()) {
+      Run run = runs.next();
+      if (run.isOpen()) {
+        seal(run, requireNonNull(run.memory))
+            .thenRun(() -> context.lock.run(() -> sealInSequence(runs)));
+        return;
+      }
+    }
   }
 
   /** Turns a dirty run into a cached one. */

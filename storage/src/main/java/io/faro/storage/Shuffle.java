@@ -16,6 +16,9 @@ final class Shuffle {
   long deletedBelowAttemptId;
   long lastDeletionNanos;
 
+  /** Whether a reader has asked for blocks. */
+  boolean read;
+
   Shuffle(Application application, ShuffleKey key) {
     this.application = application;
     this.key = key;
