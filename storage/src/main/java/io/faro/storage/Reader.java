@@ -110,7 +110,8 @@ final class Reader {
               .map(group -> group.lastRun)
               .filter(Objects::nonNull)
               .sorted(Comparator.comparingInt(run -> run.summary.minPartition()))
-              .toList().iterator());
+              .toList()
+              .iterator());
     }
   }
 
