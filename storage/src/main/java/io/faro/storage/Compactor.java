@@ -45,6 +45,13 @@ final class Compactor {
     relocateNext();
   }
 
+  /** Starts each segment's delay again, which leaves the disks to the flushes before a restart. */
+  void postponeCompaction() {
+    disks.getDisks().stream()
+        .flatMap(disk -> disk.segments.stream())
+        .forEach(segment -> segment.mostlyDeadTickCount = 0);
+  }
+
   private void deleteSegment(Segment segment) {
     Disk disk = segment.disk;
     disk.idleSegments.remove(segment);

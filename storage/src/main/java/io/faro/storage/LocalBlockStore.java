@@ -203,6 +203,7 @@ public final class LocalBlockStore implements BlockStore {
 
   @Override
   public CompletableFuture<Void> flushAll() {
+    lock.run(compactor::postponeCompaction);
     return callAsync(() -> flusher.flush(run -> true));
   }
 
