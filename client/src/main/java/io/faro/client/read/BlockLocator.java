@@ -196,6 +196,10 @@ final class BlockLocator {
     if (round.connecting) {
       return true;
     }
+    if (round.holderUnavailable && !round.holderDown && !delayed) {
+      // Every holder is up and has a pending request. More requests would only add to the load.
+      return true;
+    }
     servers.refreshClusterMap();
     int depthLimit = servers.getClusterMap().getMembers().size();
     if ((round.holderUnavailable || table.hasCorruptLocations()) && !searchesAllServers) {

@@ -35,6 +35,9 @@ final class SearchRound {
   /** Whether such a server is one that a writer may have used. */
   boolean holderUnavailable;
 
+  /** Whether such a holder is down, and not merely slow to answer. */
+  boolean holderDown;
+
   private final ServerTable servers;
   private final SearchHistory history;
   private final long shuffleMapVersion;
@@ -70,7 +73,9 @@ final class SearchRound {
         return;
       } else {
         holderConnecting |= link.isConnecting(HOLDER_CONNECT_WAIT);
-        holderUnavailable |= recordUnavailable(target, link);
+        boolean needed = recordUnavailable(target, link);
+        holderUnavailable |= needed;
+        holderDown |= needed && !link.isReadable();
       }
     }
     if (best != null) {

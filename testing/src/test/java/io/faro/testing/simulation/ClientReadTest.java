@@ -157,6 +157,36 @@ class ClientReadTest extends ClientTestBase {
     assertComplete(startRead(client), SECOND);
   }
 
+  @Test
+  void waitsForSlowReplicasWithoutWideningTheSearch() {
+    startCluster(12);
+    commitAttempt(0, 1000);
+    getServer(1).holdsReads = true;
+    getServer(2).holdsReads = true;
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    getServer(1).releaseHeldAnswers();
+
+    assertComplete(read, SECOND);
+    assertThat(servers.stream().filter(server -> server.locateCount > 0).count()).isLessThan(4);
+    assertThat(client.getStatistics().maxReadWait()).isZero();
+  }
+
+  @Test
+  void timesOutWhileNoReplicaEverAnswers() {
+    startCluster(4);
+    commitAttempt(0, 1000);
+    getServer(1).holdsReads = true;
+    getServer(2).holdsReads = true;
+
+    startRead(client);
+    scheduler.runFor(Duration.ofSeconds(121));
+
+    assertThat(client.getStatistics().maxReadWait())
+        .isBetween(Duration.ofSeconds(119), Duration.ofSeconds(120));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void fetchesFromTheOtherReplicaWhileADiskIsStalled(int serverId) {
