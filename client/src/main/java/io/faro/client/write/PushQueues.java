@@ -52,7 +52,9 @@ final class PushQueues {
   int findSpare(Slice slice, CandidateList candidates, int candidateCount) {
     for (int index = 0; index < Math.min(candidateCount, candidates.size()); index++) {
       ServerLink link = candidates.getLink(index);
-      if (!slice.hasCopyInDomain(link.getDomain())) {
+      // Repair notices a copy on a server that is reported dead only among the primaries.
+      boolean eligible = index < candidates.getPrimaryCount() || !link.isReportedDead();
+      if (eligible && !slice.hasCopyInDomain(link.getDomain())) {
         link.probeIfDue();
         if (link.isWritable() && getQueue(link, slice.isRedirected()).hasHeadroom()) {
           return index;

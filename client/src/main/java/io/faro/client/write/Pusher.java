@@ -42,7 +42,8 @@ public final class Pusher implements PushQueue.Listener {
   /** A redirect of this age may use more than three servers, to meet its limit of 5 s. */
   private static final Duration OVERDUE_REDIRECT_AGE = Duration.ofSeconds(1);
 
-  private static final int OVERDUE_CANDIDATE_COUNT = 12;
+  /** Fewer than the 12 candidates whose failure makes a holder check its copies. */
+  private static final int OVERDUE_CANDIDATE_COUNT = 8;
 
   private final ClientContext context;
   private final ServerTable servers;

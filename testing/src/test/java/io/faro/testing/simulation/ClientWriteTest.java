@@ -459,6 +459,20 @@ class ClientWriteTest extends ClientTestBase {
     assertThat(getServer(3).pushes.isEmpty()).isEqualTo(bothAreSlow);
   }
 
+  @Test
+  void sharesTheWindowAmongManyServers() {
+    startCluster(12);
+    createHandle(
+        Durability.REPLICATED,
+        List.of(List.of(1, 2, 3), List.of(4, 5, 6), List.of(7, 8, 9), List.of(10, 11, 12)));
+    servers.forEach(server -> server.holdsAcknowledgements = true);
+    LongStream.range(0, 20).forEach(attemptId -> startAttempt(attemptId, 1000));
+    scheduler.runFor(Duration.ofMillis(400));
+
+    // A server's own window is four pushes.
+    assertThat(servers.stream().map(server -> server.pushes.size())).contains(1, 4);
+  }
+
   private static void admitOnlyRedirectedPushes(ScriptedServer server) {
     server.holdsCredits = true;
     server.pushHandler =
