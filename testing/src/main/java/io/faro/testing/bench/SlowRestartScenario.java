@@ -8,6 +8,7 @@ import io.faro.testing.harness.AcknowledgementDroppingNetwork;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.BlockInspector;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Parallel;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobRecord;
@@ -174,34 +175,36 @@ public final class SlowRestartScenario extends Scenario {
 
     /** Returns the stored copies of blocks beyond those that the durability mode requires. */
     long countDuplicates(BenchCluster cluster) {
-      int requiredCount = durability == Durability.REPLICATED ? 2 : 1;
       List<ServerStatus> servers = cluster.getStatus().getServersList();
-      long duplicateCount = 0;
       try (BlockInspector inspector = cluster.openBlockInspector()) {
-        for (ShuffleJob job : jobs) {
-          Map<BlockId, Integer> copyCounts = new HashMap<>();
-          for (ServerStatus server : servers) {
-            inspector.listBlocks(
-                Address.parse(server.getAddress()),
-                job.getHandle(),
-                page -> {
-                  for (int index = 0; index < page.size(); index++) {
-                    BlockId id =
-                        new BlockId(
-                            page.getAttemptId(index),
-                            page.getPartition(index),
-                            page.getSequence(index));
-                    copyCounts.merge(id, 1, Integer::sum);
-                  }
-                });
-          }
-          duplicateCount +=
-              copyCounts.values().stream()
-                  .mapToInt(count -> Math.max(0, count - requiredCount))
-                  .sum();
-        }
+        return Parallel.mapAll(jobs, job -> countDuplicates(job, servers, inspector)).stream()
+            .mapToLong(Integer::longValue)
+            .sum();
       }
-      return duplicateCount;
+    }
+
+    private int countDuplicates(
+        ShuffleJob job, List<ServerStatus> servers, BlockInspector inspector) {
+      int requiredCount = durability == Durability.REPLICATED ? 2 : 1;
+      Map<BlockId, Integer> copyCounts = new HashMap<>();
+      for (ServerStatus server : servers) {
+        inspector.listBlocks(
+            Address.parse(server.getAddress()),
+            job.getHandle(),
+            page -> {
+              for (int index = 0; index < page.size(); index++) {
+                BlockId id =
+                    new BlockId(
+                        page.getAttemptId(index),
+                        page.getPartition(index),
+                        page.getSequence(index));
+                copyCounts.merge(id, 1, Integer::sum);
+              }
+            });
+      }
+      return copyCounts.values().stream()
+          .mapToInt(count -> Math.max(0, count - requiredCount))
+          .sum();
     }
 
     /** Starts reading the next job. One job always stays unread. */
