@@ -19,6 +19,7 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.http.HttpEndpoint;
 import io.faro.transport.http.HttpRoute;
 import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorCounters;
@@ -34,6 +35,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,11 +97,13 @@ public final class CoordinatorProcess {
   /**
    * Serves until SIGTERM, an upgrade's restart order, removal from the group or a failure.
    *
+   * @param networkDecorator applies to RPC connections, and not to the HTTP endpoint
    * @param statusPage renders the HTML page of the HTTP endpoint
    * @return one of the exit codes of {@link NodeLifecycle}
    */
   public static int run(
       Configuration configuration,
+      UnaryOperator<Network> networkDecorator,
       NodeLifecycle lifecycle,
       Function<ClusterStatus, String> statusPage) {
     CoordinatorProcess process = new CoordinatorProcess(configuration, statusPage);
@@ -122,7 +126,7 @@ public final class CoordinatorProcess {
                 },
                 "faro-shutdown"));
     try {
-      exitCode.complete(process.serveRequests(lifecycle));
+      exitCode.complete(process.serveRequests(networkDecorator, lifecycle));
     } catch (ConfigurationException e) {
       LOG.error("{}", e.getMessage());
       exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
@@ -133,13 +137,15 @@ public final class CoordinatorProcess {
     return exitCode.join();
   }
 
-  private int serveRequests(NodeLifecycle lifecycle) throws IOException {
+  private int serveRequests(UnaryOperator<Network> networkDecorator, NodeLifecycle lifecycle)
+      throws IOException {
     Supplier<KeyRing> keyRing =
         ReloadingValue.of(configuration.get(CoordinatorOptions.CLUSTER_KEY_FILE), KeyRing::load);
     Address address = getAdvertisedAddress(configuration);
     Optional<Address> httpAddress = configuration.find(CoordinatorOptions.HTTP_ADDRESS);
     try (Platform platform = new SystemPlatform((thread, failure) -> stopForFailure(failure));
-        NettyNetwork network = new NettyNetwork(IO_THREAD_COUNT, Tls.forNode(configuration));
+        NettyNetwork socketNetwork = new NettyNetwork(IO_THREAD_COUNT, Tls.forNode(configuration));
+        Network network = networkDecorator.apply(socketNetwork);
         RaftNode node =
             new RaftNode(
                 new RpcClient(
@@ -166,7 +172,7 @@ public final class CoordinatorProcess {
         rpcServer.listen(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));
         if (httpAddress.isPresent()) {
           HttpEndpoint.listen(
-              network,
+              socketNetwork,
               httpAddress.get(),
               keyRing,
               createRoutes(

@@ -122,6 +122,12 @@ public record LocalClusterSpec(
       return this;
     }
 
+    /** Replaces {@code CoordinatorMain} with a class whose main method delegates to it. */
+    public Builder coordinatorMainClass(Class<?> mainClass) {
+      coordinators.mainClass = mainClass.getName();
+      return this;
+    }
+
     /** Sets the class path of all nodes. The default is this JVM's. */
     public Builder classPath(String classPath) {
       servers.classPath = classPath;
