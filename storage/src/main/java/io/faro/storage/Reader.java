@@ -54,7 +54,7 @@ final class Reader {
         pinRuns(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
     // Repair locates without inline blocks, and may do so while maps are writing.
     if (query.maxInlineBytes() > 0) {
-      context.lock.run(() -> indexOnFirstRead(query.shuffle()));
+      context.lock.run(() -> indexOnFirstRead(query.shuffle(), filter.findPartition(0)));
     }
     long nextRunId = runs.size() < MAX_PAGE_RUNS ? 0 : runs.get(MAX_PAGE_RUNS - 1).id + 1;
     return read.search(
@@ -98,10 +98,11 @@ final class Reader {
   }
 
   /**
-   * Indexes a shuffle's open runs in partition order, in which they are usually read. Otherwise all
-   * readers would wait for each group in turn. Call it with the store lock held.
+   * Indexes a shuffle's open runs in the order in which they are usually read: by partition, from
+   * {@code firstPartition} on. Otherwise all readers would wait for each group in turn. Call it
+   * with the store lock held.
    */
-  private void indexOnFirstRead(ShuffleKey key) {
+  private void indexOnFirstRead(ShuffleKey key, int firstPartition) {
     Shuffle shuffle = catalog.findShuffle(key);
     if (shuffle != null && !shuffle.read) {
       shuffle.read = true;
@@ -109,7 +110,11 @@ final class Reader {
           shuffle.groups.values().stream()
               .map(group -> group.lastRun)
               .filter(Objects::nonNull)
-              .sorted(Comparator.comparingInt(run -> run.summary.minPartition()))
+              .sorted(
+                  Comparator.comparingInt(
+                      run ->
+                          Math.floorMod(
+                              run.summary.maxPartition() - firstPartition, Limits.MAX_PARTITIONS)))
               .toList()
               .iterator());
     }
