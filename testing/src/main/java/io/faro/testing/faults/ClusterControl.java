@@ -58,16 +58,16 @@ final class ClusterControl {
     }
   }
 
-  void setFault(LocalNode server, NetworkFault fault) throws IOException {
-    new ServerFaults(fault, DiskFault.NONE).store(server.getConfigurationFile());
+  void setFault(LocalNode node, NetworkFault fault) throws IOException {
+    new NodeFaults(fault, DiskFault.NONE).store(node.getConfigurationFile());
   }
 
   void setFault(LocalNode server, DiskFault fault) throws IOException {
-    new ServerFaults(NetworkFault.NONE, fault).store(server.getConfigurationFile());
+    new NodeFaults(NetworkFault.NONE, fault).store(server.getConfigurationFile());
   }
 
-  void clearFaults(LocalNode server) throws IOException {
-    ServerFaults.NONE.store(server.getConfigurationFile());
+  void clearFaults(LocalNode node) throws IOException {
+    NodeFaults.NONE.store(node.getConfigurationFile());
   }
 
   /** Returns the servers in the upgrade domain of {@code server}, itself included. */

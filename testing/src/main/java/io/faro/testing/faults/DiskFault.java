@@ -15,6 +15,8 @@ record DiskFault(Type type, List<String> directories) {
     FAILED,
     /** Every operation blocks until the fault ends. */
     HUNG,
+    /** Writes are limited to {@link FaultyFileAccess#SLOW_BYTES_PER_SECOND} in total. */
+    SLOW,
     /** In all directories, unsynced appends are lost. The process halts. */
     POWER_LOSS
   }

@@ -3,7 +3,6 @@ package io.faro.testing.faults;
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
-import io.faro.core.Address;
 import io.faro.testing.faults.ClusterControl.Stop;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.history.Event;
@@ -37,6 +36,7 @@ final class FaultInjector {
   private final AdminClient admin;
   private final ClusterControl control;
   private final RecordedLoad load;
+  private final Overload overload;
   private final Consumer<Event> history;
   private final Random seeds;
   private final int maxFaultMillis;
@@ -46,6 +46,7 @@ final class FaultInjector {
   FaultInjector(
       LocalCluster cluster,
       RecordedLoad load,
+      Overload overload,
       long seed,
       Duration maxFaultTime,
       Consumer<Event> history) {
@@ -54,6 +55,7 @@ final class FaultInjector {
     this.admin = cluster.getAdminClient();
     this.control = new ClusterControl(cluster);
     this.load = load;
+    this.overload = overload;
     this.history = history;
     this.seeds = new Random(seed);
   }
@@ -85,12 +87,12 @@ final class FaultInjector {
       case POWER_LOSS -> restartNodes(domain, Stop.POWER_LOSS);
       case PAUSE -> pauseNode(server);
       case RESTART -> restartNodes(domain, Stop.PLANNED);
-      case PARTITION -> partitionServer(server, NetworkFault.Type.BLOCK_BOTH, List.of());
-      case PARTITION_OUTBOUND -> partitionServer(server, NetworkFault.Type.BLOCK_SENT, List.of());
+      case PARTITION -> partitionNode(server, NetworkFault.Type.BLOCK_BOTH, List.of());
+      case PARTITION_OUTBOUND -> partitionNode(server, NetworkFault.Type.BLOCK_SENT, List.of());
       case PARTITION_INBOUND ->
-          partitionServer(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
+          partitionNode(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
       case PARTITION_FROM_COORDINATORS ->
-          partitionServer(server, NetworkFault.Type.BLOCK_BOTH, cluster.getCoordinatorAddresses());
+          partitionNode(server, NetworkFault.Type.BLOCK_BOTH, cluster.getCoordinators());
       case PARTITION_FROM_CLIENT ->
           disturbClients(List.of(drawElement(clients)), server, NetworkFault.Type.BLOCK_BOTH);
       case LOST_ACKNOWLEDGEMENTS ->
@@ -107,11 +109,22 @@ final class FaultInjector {
       case DECOMMISSION -> decommissionServer(server);
       case LEADER_KILL -> restartNodes(List.of(control.getLeader()), Stop.KILL);
       case LEADER_PAUSE -> pauseNode(control.getLeader());
+      case LEADER_PARTITION ->
+          partitionNode(control.getLeader(), NetworkFault.Type.BLOCK_BOTH, List.of());
+      case LEADER_ISOLATION -> isolateLeader(cluster.getCoordinators());
+      case COORDINATOR_LINK_FAILURE ->
+          isolateLeader(List.of(drawOtherElement(cluster.getCoordinators(), control.getLeader())));
+      case ALL_COORDINATORS_ISOLATION ->
+          partitionCoordinators(
+              cluster.getCoordinators(), cluster.getCoordinators(), LEASE_TIMEOUT.toMillis());
       case ALL_COORDINATORS_KILL -> killAllCoordinators();
       case ERASED_COORDINATOR -> damageFollower(false);
       case ROLLED_BACK_COORDINATOR -> damageFollower(true);
       case UPGRADE -> runUpgrade(List.of());
       case CRASH_DURING_UPGRADE -> runUpgrade(List.of(server, control.getLeader()));
+      case LEADER_ISOLATION_DURING_UPGRADE -> isolateLeaderDuringUpgrade();
+      case RESTART_UNDER_OVERLOAD -> restartUnderOverload(domain, Stop.PLANNED);
+      case POWER_LOSS_UNDER_OVERLOAD -> restartUnderOverload(domain, Stop.POWER_LOSS);
       case ALL_SERVERS_RESTART -> restartNodes(cluster.getServers(), Stop.PLANNED);
       case ALL_SERVERS_ERASED -> eraseServers(cluster.getServers());
       case ALL_SERVERS_BIT_FLIPS -> flipBits(cluster.getServers());
@@ -132,17 +145,49 @@ final class FaultInjector {
     node.sendSignal("CONT");
   }
 
-  private void partitionServer(LocalNode server, NetworkFault.Type type, List<Address> peers)
+  private void partitionNode(LocalNode node, NetworkFault.Type type, List<LocalNode> peers)
       throws Exception {
-    control.setFault(
-        server, new NetworkFault(type, peers.stream().map(Address::toString).toList()));
+    control.setFault(node, NetworkFault.ofPeers(type, peers));
     sleepUpTo(maxFaultMillis);
-    control.clearFaults(server);
+    control.clearFaults(node);
+  }
+
+  private void isolateLeader(List<LocalNode> peers) throws Exception {
+    partitionCoordinators(List.of(control.getLeader()), peers, random.nextInt(maxFaultMillis + 1));
+  }
+
+  /** Blocks the connections between the two sides, whichever of them connected. */
+  private void partitionCoordinators(List<LocalNode> side, List<LocalNode> otherSide, long millis)
+      throws Exception {
+    for (LocalNode node : otherSide) {
+      control.setFault(node, NetworkFault.ofPeers(NetworkFault.Type.BLOCK_BOTH, side));
+    }
+    for (LocalNode node : side) {
+      control.setFault(node, NetworkFault.ofPeers(NetworkFault.Type.BLOCK_BOTH, otherSide));
+    }
+    Thread.sleep(millis);
+    for (LocalNode node : cluster.getCoordinators()) {
+      control.clearFaults(node);
+    }
+  }
+
+  private void restartUnderOverload(List<LocalNode> servers, Stop stop) throws Exception {
+    for (LocalNode server : cluster.getServers()) {
+      control.setFault(server, new DiskFault(DiskFault.Type.SLOW, listDirectories(server)));
+    }
+    overload.runDuringBurst(
+        random.nextLong(),
+        () -> {
+          restartNodes(servers, stop);
+          for (LocalNode server : cluster.getServers()) {
+            control.clearFaults(server);
+          }
+        });
   }
 
   private void disturbClients(List<FaultyNetwork> clients, LocalNode server, NetworkFault.Type type)
       throws Exception {
-    NetworkFault fault = new NetworkFault(type, List.of(server.getAddress().toString()));
+    NetworkFault fault = NetworkFault.ofPeers(type, List.of(server));
     clients.forEach(client -> client.setFault(fault));
     sleepUpTo(maxFaultMillis);
     clients.forEach(client -> client.setFault(NetworkFault.NONE));
@@ -200,7 +245,7 @@ final class FaultInjector {
   }
 
   private void disturbDisks(LocalNode server, DiskFault.Type type, int maxMillis) throws Exception {
-    List<String> directories = server.getDataDirectories().stream().map(Path::toString).toList();
+    List<String> directories = listDirectories(server);
     control.setFault(
         server,
         new DiskFault(type, directories.subList(0, 1 + random.nextInt(directories.size()))));
@@ -251,20 +296,35 @@ final class FaultInjector {
   }
 
   private void runUpgrade(List<LocalNode> crashingNodes) throws Exception {
-    admin.call(
-        AdminMethods.START_UPGRADE,
-        StartUpgradeRequest.newBuilder().setRequestId(UUID.randomUUID().toString()).build());
+    startUpgrade();
     for (LocalNode node : crashingNodes) {
       sleepUpTo(maxFaultMillis / 4);
       node.kill();
     }
+    awaitUpgrade(!crashingNodes.isEmpty());
+  }
+
+  private void isolateLeaderDuringUpgrade() throws Exception {
+    startUpgrade();
+    sleepUpTo(maxFaultMillis / 4);
+    isolateLeader(cluster.getCoordinators());
+    awaitUpgrade(false);
+  }
+
+  private void startUpgrade() {
+    admin.call(
+        AdminMethods.START_UPGRADE,
+        StartUpgradeRequest.newBuilder().setRequestId(UUID.randomUUID().toString()).build());
+  }
+
+  private void awaitUpgrade(boolean mayPause) throws Exception {
     Polling.waitUntil(
         "the end of the upgrade",
         UPGRADE_TIMEOUT,
         () -> {
           UpgradeStatus status = admin.getUpgrade();
           if (status.getState() == UpgradeState.UPGRADE_STATE_PAUSED) {
-            if (crashingNodes.isEmpty()) {
+            if (!mayPause) {
               throw new IllegalStateException("the upgrade paused: " + status.getPauseReason());
             }
             admin.call(AdminMethods.RESUME_UPGRADE, ResumeUpgradeRequest.getDefaultInstance());
@@ -277,6 +337,10 @@ final class FaultInjector {
   private void stopForDamage(List<LocalNode> servers, Stop stop) throws Exception {
     control.stopNodes(servers, stop);
     lastDamageMillis = System.currentTimeMillis();
+  }
+
+  private static List<String> listDirectories(LocalNode server) {
+    return server.getDataDirectories().stream().map(Path::toString).toList();
   }
 
   private Stop drawStop() {

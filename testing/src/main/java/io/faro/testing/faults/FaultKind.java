@@ -45,6 +45,14 @@ enum FaultKind {
   DECOMMISSION(MASKED),
   LEADER_KILL(MASKED),
   LEADER_PAUSE(MASKED),
+  /** The leader is cut off from everything. */
+  LEADER_PARTITION(MASKED),
+  /** The leader is cut off from the followers only, so servers and drivers still reach it. */
+  LEADER_ISOLATION(MASKED),
+  /** The leader and one follower cannot reach each other, but both reach the third coordinator. */
+  COORDINATOR_LINK_FAILURE(MASKED),
+  /** No coordinator reaches another, for longer than the lease timeout. */
+  ALL_COORDINATORS_ISOLATION(MASKED),
   /** Every coordinator is down for longer than the lease timeout. */
   ALL_COORDINATORS_KILL(MASKED),
   /** A follower returns with an empty disk while the leader restarts. */
@@ -55,6 +63,10 @@ enum FaultKind {
   UPGRADE(MASKED),
   /** A server and the leader are killed during a rolling restart, so two servers may be down. */
   CRASH_DURING_UPGRADE(OUTAGE),
+  LEADER_ISOLATION_DURING_UPGRADE(MASKED),
+  /** An {@link Overload} delays every job. Only the time of its own redirects is limited. */
+  RESTART_UNDER_OVERLOAD(OUTAGE),
+  POWER_LOSS_UNDER_OVERLOAD(OUTAGE),
   ALL_SERVERS_RESTART(OUTAGE),
   ALL_SERVERS_ERASED(ALL_COPIES_ERASED),
   ALL_SERVERS_BIT_FLIPS(ALL_COPIES_CORRUPTED);

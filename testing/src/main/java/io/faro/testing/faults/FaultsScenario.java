@@ -4,6 +4,8 @@ import io.faro.testing.bench.Report;
 import io.faro.testing.bench.Scenario;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.history.Event;
+import io.faro.testing.spark.SparkOptions;
 import io.faro.testing.history.HistoryFile;
 import io.faro.testing.history.HistorySummary;
 import java.nio.file.Path;
@@ -35,6 +37,13 @@ public final class FaultsScenario extends Scenario {
 
   @Mixin private final LoadOptions loadOptions = new LoadOptions();
 
+  @Mixin private final SparkOptions sparkOptions = new SparkOptions();
+
+  @Option(
+      names = "--spark-jobs",
+      description = "Also keep this many Spark jobs running, and check their answers.")
+  private int sparkJobCount;
+
   @Option(names = "--duration", description = "Repeat the faults until this time has passed.")
   private Duration duration = Duration.ZERO;
 
@@ -56,25 +65,33 @@ public final class FaultsScenario extends Scenario {
                 spec.coordinatorCount(3)
                     .dataDirectoryCount(2)
                     .serverMainClass(FaultyServerMain.class)
+                    .coordinatorMainClass(FaultyCoordinatorMain.class)
                     // Low enough that the largest jobs split.
                     .serverOption("hot-group-size", "4m")
                     .coordinatorOption(
                         "lease-timeout", FaultInjector.LEASE_TIMEOUT.toSeconds() + "s"))) {
       Path historyPath = cluster.getLocalCluster().getDirectory().path().resolve("history.jsonl");
-      try (HistoryFile history = new HistoryFile(historyPath);
+      Overload overload = new Overload(cluster);
+      SparkLoad sparkLoad = new SparkLoad(cluster, sparkOptions, sparkJobCount, seed);
+      try (sparkLoad;
+          HistoryFile history = new HistoryFile(historyPath);
           RecordedLoad load =
               new RecordedLoad(loadOptions, cluster.getClientProperties(), seed, history)) {
         load.start();
         Thread.sleep(WARM_UP.toMillis());
         injectFaults(
-            new FaultInjector(cluster.getLocalCluster(), load, seed, maxFaultTime, history),
+            new FaultInjector(cluster.getLocalCluster(), load, overload, seed, maxFaultTime, history),
+ sparkLoad,
             report);
       }
-      HistorySummary.addToReport(HistoryFile.read(List.of(historyPath)), report);
+      List<Event> events = HistoryFile.read(List.of(historyPath));
+      HistorySummary.addToReport(events, report);
+      overload.addToReport(report);
+      sparkLoad.addToReport(events, report);
     }
   }
 
-  private void injectFaults(FaultInjector injector, Report report) throws Exception {
+  private void injectFaults(FaultInjector injector, SparkLoad sparkLoad, Report report) throws Exception {
     Random random = new Random(seed);
     List<FaultKind> order = new ArrayList<>(kinds);
     long endNanos = System.nanoTime() + duration.toNanos();
@@ -86,6 +103,10 @@ public final class FaultsScenario extends Scenario {
       FaultKind kind = order.get(faultCount % order.size());
       try {
         injector.inject(kind);
+        if (kind.getImpact().isCorruption()) {
+          // Until a read finds the damage, the next fault could destroy the other copy.
+          sparkLoad.awaitRunningJobs();
+        }
       } catch (TimeoutException | RuntimeException e) {
         LOG.error("The cluster did not recover from {}", kind, e);
         report.addBrokenPromise("recovery from " + kind);

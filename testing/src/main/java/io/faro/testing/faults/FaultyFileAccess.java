@@ -17,6 +17,8 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Applies a {@link DiskFault} to the files of one server. Thread-safe. */
 final class FaultyFileAccess implements FileAccess {
+  static final long SLOW_BYTES_PER_SECOND = 6 << 20;
+
   private static final Duration HANG_CHECK_INTERVAL = Duration.ofMillis(20);
 
   private interface Modification {
@@ -111,6 +113,10 @@ final class FaultyFileAccess implements FileAccess {
     }
   }
 
+  private synchronized void delayWrite(int byteCount) {
+    LockSupport.parkNanos(byteCount * 1_000_000_000L / SLOW_BYTES_PER_SECOND);
+  }
+
   private void applyModification(Path path, Modification modification) throws IOException {
     applyFault(path);
     powerLock.readLock().lock();
@@ -140,6 +146,9 @@ final class FaultyFileAccess implements FileAccess {
     public void write(ByteBuffer source, long position) throws IOException {
       if (fault.getType(path) == DiskFault.Type.FULL) {
         throw new IOException("No space left on device");
+      }
+      if (fault.getType(path) == DiskFault.Type.SLOW) {
+        delayWrite(source.remaining());
       }
       applyModification(
           path,

@@ -9,6 +9,7 @@ import io.faro.transport.net.StreamHandler;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.Queue;
@@ -30,6 +31,13 @@ final class FaultyNetwork extends ForwardingNetwork {
   FaultyNetwork(Network delegate, long seed) {
     super(delegate);
     this.random = new Random(seed);
+  }
+
+  /** Returns a network that follows the {@link NodeFaults} of {@code configurationFile}. */
+  static FaultyNetwork ofNode(Network delegate, Path configurationFile, EventLoop loop) {
+    FaultyNetwork network = new FaultyNetwork(delegate, configurationFile.hashCode());
+    NodeFaults.followFaults(configurationFile, loop, faults -> network.setFault(faults.network()));
+    return network;
   }
 
   /** Replaces the current fault, and delivers the bytes that it no longer blocks. */

@@ -3,19 +3,10 @@ package io.faro.testing.faults;
 import io.faro.cli.node.ServerMain;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.SystemPlatform;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.time.Duration;
 
-/** Runs the real server, with a network and disks that follow its {@link ServerFaults}. */
+/** Runs the real server, with a network and disks that follow its {@link NodeFaults}. */
 public final class FaultyServerMain {
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
-
-  private interface FaultConsumer {
-    void accept(ServerFaults faults) throws IOException;
-  }
-
   private FaultyServerMain() {}
 
   public static void main(String[] arguments) {
@@ -25,25 +16,9 @@ public final class FaultyServerMain {
         arguments,
         files -> {
           FaultyFileAccess faultyFiles = new FaultyFileAccess(files);
-          followFaults(configurationFile, loop, faults -> faultyFiles.setFault(faults.disk()));
+          NodeFaults.followFaults(configurationFile, loop, faults -> faultyFiles.setFault(faults.disk()));
           return faultyFiles;
         },
-        network -> {
-          FaultyNetwork faultyNetwork = new FaultyNetwork(network, configurationFile.hashCode());
-          followFaults(configurationFile, loop, faults -> faultyNetwork.setFault(faults.network()));
-          return faultyNetwork;
-        });
-  }
-
-  private static void followFaults(Path configurationFile, EventLoop loop, FaultConsumer consumer) {
-    loop.scheduleRepeating(
-        POLL_INTERVAL,
-        () -> {
-          try {
-            consumer.accept(ServerFaults.load(configurationFile));
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+        network -> FaultyNetwork.ofNode(network, configurationFile, loop));
   }
 }

@@ -1,5 +1,6 @@
 package io.faro.testing.faults;
 
+import io.faro.cli.local.LocalNode;
 import java.util.List;
 
 /**
@@ -23,6 +24,10 @@ record NetworkFault(Type type, List<String> peers) {
     LOSE_RESPONSES,
     /** Some sent and received buffers have one bit flipped. */
     FLIP_BITS
+  }
+
+  static NetworkFault ofPeers(Type type, List<LocalNode> peers) {
+    return new NetworkFault(type, peers.stream().map(peer -> peer.getAddress().toString()).toList());
   }
 
   /** Returns the fault of a connection to {@code peer}, which is empty if it was accepted. */

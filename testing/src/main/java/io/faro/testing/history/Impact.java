@@ -10,7 +10,10 @@ public enum Impact {
    * coordinators fail.
    */
   MASKED,
-  /** Any number of servers are down for less than the read wait limit. No error is allowed. */
+  /**
+   * Any number of servers are down or overloaded for less than the read wait limit. No error is
+   * allowed.
+   */
   OUTAGE,
   /** Servers are down for longer than the read wait limit. Operations may fail, without loss. */
   LONG_OUTAGE,
@@ -23,7 +26,7 @@ public enum Impact {
   /** As {@link #ALL_COPIES_ERASED}, but a reader may find the damage only when it fetches. */
   ALL_COPIES_CORRUPTED;
 
-  boolean allowsLoss(Durability durability) {
+  public boolean allowsLoss(Durability durability) {
     return switch (this) {
       case MASKED, OUTAGE, LONG_OUTAGE -> false;
       case ONE_COPY_ERASED, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
@@ -31,7 +34,7 @@ public enum Impact {
     };
   }
 
-  boolean isCorruption() {
+  public boolean isCorruption() {
     return this == ONE_COPY_CORRUPTED || this == ALL_COPIES_CORRUPTED;
   }
 
