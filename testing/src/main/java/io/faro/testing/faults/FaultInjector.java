@@ -89,8 +89,7 @@ final class FaultInjector {
       case RESTART -> restartNodes(domain, Stop.PLANNED);
       case PARTITION -> partitionNode(server, NetworkFault.Type.BLOCK_BOTH, List.of());
       case PARTITION_OUTBOUND -> partitionNode(server, NetworkFault.Type.BLOCK_SENT, List.of());
-      case PARTITION_INBOUND ->
-          partitionNode(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
+      case PARTITION_INBOUND -> partitionNode(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
       case PARTITION_FROM_COORDINATORS ->
           partitionNode(server, NetworkFault.Type.BLOCK_BOTH, cluster.getCoordinators());
       case PARTITION_FROM_CLIENT ->

@@ -5,9 +5,9 @@ import io.faro.testing.bench.Scenario;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.history.Event;
-import io.faro.testing.spark.SparkOptions;
 import io.faro.testing.history.HistoryFile;
 import io.faro.testing.history.HistorySummary;
+import io.faro.testing.spark.SparkOptions;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -80,8 +80,9 @@ public final class FaultsScenario extends Scenario {
         load.start();
         Thread.sleep(WARM_UP.toMillis());
         injectFaults(
-            new FaultInjector(cluster.getLocalCluster(), load, overload, seed, maxFaultTime, history),
- sparkLoad,
+            new FaultInjector(
+                cluster.getLocalCluster(), load, overload, seed, maxFaultTime, history),
+            sparkLoad,
             report);
       }
       List<Event> events = HistoryFile.read(List.of(historyPath));
@@ -91,7 +92,8 @@ public final class FaultsScenario extends Scenario {
     }
   }
 
-  private void injectFaults(FaultInjector injector, SparkLoad sparkLoad, Report report) throws Exception {
+  private void injectFaults(FaultInjector injector, SparkLoad sparkLoad, Report report)
+      throws Exception {
     Random random = new Random(seed);
     List<FaultKind> order = new ArrayList<>(kinds);
     long endNanos = System.nanoTime() + duration.toNanos();

@@ -16,7 +16,8 @@ public final class FaultyServerMain {
         arguments,
         files -> {
           FaultyFileAccess faultyFiles = new FaultyFileAccess(files);
-          NodeFaults.followFaults(configurationFile, loop, faults -> faultyFiles.setFault(faults.disk()));
+          NodeFaults.followFaults(
+              configurationFile, loop, faults -> faultyFiles.setFault(faults.disk()));
           return faultyFiles;
         },
         network -> FaultyNetwork.ofNode(network, configurationFile, loop));

@@ -27,7 +27,8 @@ record NetworkFault(Type type, List<String> peers) {
   }
 
   static NetworkFault ofPeers(Type type, List<LocalNode> peers) {
-    return new NetworkFault(type, peers.stream().map(peer -> peer.getAddress().toString()).toList());
+    return new NetworkFault(
+        type, peers.stream().map(peer -> peer.getAddress().toString()).toList());
   }
 
   /** Returns the fault of a connection to {@code peer}, which is empty if it was accepted. */

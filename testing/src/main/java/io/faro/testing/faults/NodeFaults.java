@@ -2,12 +2,12 @@ package io.faro.testing.faults;
 
 import io.faro.core.runtime.EventLoop;
 import io.faro.testing.bench.Json;
-import java.io.UncheckedIOException;
-import java.time.Duration;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 
 /** The current faults of one node. The harness stores them beside its configuration file. */
 record NodeFaults(NetworkFault network, DiskFault disk) {

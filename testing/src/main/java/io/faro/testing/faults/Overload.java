@@ -50,11 +50,17 @@ final class Overload {
               .mapToObj(
                   index ->
                       JobSpec.ofUniform(
-                          Hashing.combine(seed, index), TASK_COUNT, PARTITION_COUNT, jobBytes, TASK_COUNT))
+                          Hashing.combine(seed, index),
+                          TASK_COUNT,
+                          PARTITION_COUNT,
+                          jobBytes,
+                          TASK_COUNT))
               .map(job -> JobRecord.measureJob(engine, job))
               .toList();
       Polling.waitUntil(
-          "full buffers", ClusterControl.TIMEOUT, () -> getMeanDirtyFraction() >= MIN_DIRTY_FRACTION);
+          "full buffers",
+          ClusterControl.TIMEOUT,
+          () -> getMeanDirtyFraction() >= MIN_DIRTY_FRACTION);
       action.run();
       runs.forEach(run -> jobs.add(run.join()));
     }

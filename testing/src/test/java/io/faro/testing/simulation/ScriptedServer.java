@@ -52,6 +52,7 @@ final class ScriptedServer {
   UnaryOperator<LocateResponse> locateRewriter = response -> response;
   boolean holdsAcknowledgements;
   boolean holdsCredits;
+  boolean grantsRedirectedCredits;
   boolean holdsReads;
   boolean hasStalledDisk;
   int locateCount;
@@ -88,7 +89,8 @@ final class ScriptedServer {
                 Methods.ACQUIRE_CREDIT,
                 call ->
                     answer(
-                        holdsCredits,
+                        holdsCredits
+                            && !(grantsRedirectedCredits && call.getRequest().getRedirected()),
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
             .handle(Methods.LOCATE, call -> answer(holdsReads, () -> locate(call)))
             .handle(Methods.FETCH, this::admitFetch)

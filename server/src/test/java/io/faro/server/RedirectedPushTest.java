@@ -1,0 +1,44 @@
+package io.faro.server;
+
+import static io.faro.server.TestCluster.APPLICATION_ID;
+import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.assertFailsWith;
+import static io.faro.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.transport.Methods;
+import io.faro.transport.proto.CreditRequest;
+import io.faro.transport.proto.CreditResponse;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PushRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RedirectedPushTest extends ClusterFixture {
+  @Test
+  void admitsRedirectedPushesAndCreditsWhileOthersWait() {
+    cluster.startServers(1);
+    TestClient client = cluster.connect(1);
+    cluster.getFiles(1).blockSegmentWrites();
+    assertFailsWith(
+        ErrorCode.ERROR_CODE_NO_CREDIT,
+        () -> IntStream.range(0, 100).forEach(id -> client.push(REPLICATED_GROUP, id)));
+    CreditRequest.Builder request =
+        CreditRequest.newBuilder()
+            .setApplicationId(APPLICATION_ID)
+            .setByteCount(TestClient.BLOCK_BYTES);
+    CompletableFuture<CreditResponse> ordinaryCredit =
+        client.connection().call(Methods.ACQUIRE_CREDIT, request.build(), TestClient.TIMEOUT);
+    waitUntil(() -> cluster.getStatus(1).waitingCreditCount() == 1);
+
+    PushRequest.Builder push = client.newPush(REPLICATED_GROUP).setRedirected(true);
+    assertThat(client.push(push, client.newBlock(200)).getCongested()).isFalse();
+    assertThat(
+            client.call(Methods.ACQUIRE_CREDIT, request.setRedirected(true).build()).getCreditId())
+        .isPositive();
+
+    assertThat(ordinaryCredit).isNotDone();
+    cluster.getFiles(1).unblockSegmentWrites();
+  }
+}
