@@ -21,7 +21,7 @@ import java.util.function.ToDoubleFunction;
 
 /** Brings each server's buffer to a given dirty fraction, with jobs that are read later. */
 final class BufferFiller {
-  /** The highest target. Servers slow large pushes down from about 90%. */
+  /** The highest target. Above 90%, it needs an engine with many applications. */
   static final double MAX_DIRTY_FRACTION = 0.97;
 
   /** A flush frees 1/16 of a buffer at once, so no server stays closer to its target. */
@@ -32,6 +32,9 @@ final class BufferFiller {
 
   /** A larger job would make its group hot, and move to other servers. */
   private static final double MAX_JOB_FRACTION = 0.06;
+
+  /** Beyond this, a server admits only applications with little dirty data, so jobs are minimal. */
+  private static final double RESERVE_DIRTY_FRACTION = 0.9;
 
   private static final int JOB_PARTITION_COUNT = 8;
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -112,8 +115,13 @@ final class BufferFiller {
                     Math.min(
                         Math.min(MAX_JOB_FRACTION, first.deficit()),
                         MAX_DIRTY_FRACTION - second.dirtyFraction());
-                if (fraction >= MIN_JOB_FRACTION) {
-                  writes.add(writeJob(first.server(), second.server(), fraction));
+                boolean usesReserve =
+                    Math.max(first.dirtyFraction(), second.dirtyFraction()) + fraction
+                        > RESERVE_DIRTY_FRACTION;
+                double jobFraction =
+                    usesReserve ? MIN_JOB_FRACTION : Math.max(MIN_JOB_FRACTION, fraction);
+                for (int index = 0; index < (int) (fraction / jobFraction); index++) {
+                  writes.add(writeJob(first.server(), second.server(), jobFraction));
                 }
               });
     }

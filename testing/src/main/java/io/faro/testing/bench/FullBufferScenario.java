@@ -47,6 +47,7 @@ public final class FullBufferScenario extends Scenario {
   private static final Duration WARM_UP = Duration.ofSeconds(35);
 
   private static final double OTHER_DIRTY_FRACTION = 0.74;
+  private static final int FILL_APPLICATION_COUNT = 300;
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofSmallProfile(20);
 
@@ -59,7 +60,9 @@ public final class FullBufferScenario extends Scenario {
         FaroEngine engine =
             FaroEngine.open(cluster.getClientProperties(), new FaroEngine.Topology(150, 8, 2));
         FaroEngine fillEngine =
-            FaroEngine.open(cluster.getClientProperties(), new FaroEngine.Topology(1, 4, 4))) {
+            FaroEngine.open(
+                cluster.getClientProperties(),
+                new FaroEngine.Topology(FILL_APPLICATION_COUNT, 4, 4))) {
       int serverCount = cluster.getStatus().getServersCount();
       report.put("servers", serverCount);
       JobMix mix =
