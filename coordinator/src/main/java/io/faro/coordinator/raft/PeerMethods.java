@@ -11,17 +11,17 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.rpc.Method;
 
 /** The procedures between coordinators, with ids from 300. */
-final class PeerMethods {
+public final class PeerMethods {
   static final Method<RaftMessage, RaftMessage> REQUEST_VOTE =
       newRaftMethod(300, "raft_request_vote");
-  static final Method<RaftMessage, RaftMessage> APPEND_ENTRIES =
+  public static final Method<RaftMessage, RaftMessage> APPEND_ENTRIES =
       newRaftMethod(301, "raft_append_entries");
   static final Method<RaftMessage, RaftMessage> INSTALL_SNAPSHOT =
       newRaftMethod(302, "raft_install_snapshot");
   static final Method<RaftMessage, RaftMessage> START_ELECTION =
       newRaftMethod(303, "raft_start_election");
 
-  static final Method<PeerStateRequest, PeerState> GET_PEER_STATE =
+  public static final Method<PeerStateRequest, PeerState> GET_PEER_STATE =
       Method.of(310, "get_peer_state", PeerStateRequest::parser, PeerState::parser, CLUSTER);
   static final Method<JoinRequest, Empty> JOIN =
       Method.of(311, "join_group", JoinRequest::parser, Empty::parser, CLUSTER);

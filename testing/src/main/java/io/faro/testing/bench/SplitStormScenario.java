@@ -1,6 +1,7 @@
 package io.faro.testing.bench;
 
 import io.faro.client.ClientStatistics;
+import io.faro.coordinator.raft.PeerMethods;
 import io.faro.core.Address;
 import io.faro.core.Hashing;
 import io.faro.testing.harness.BenchCluster;
@@ -47,6 +48,8 @@ public final class SplitStormScenario extends Scenario {
       Stream.of(
               Methods.HEARTBEAT,
               Methods.RENEW_LEASE,
+              PeerMethods.APPEND_ENTRIES,
+              PeerMethods.GET_PEER_STATE,
               AdminMethods.ACQUIRE_LOCK,
               AdminMethods.GET_STATUS,
               AdminMethods.GET_COUNTERS)
