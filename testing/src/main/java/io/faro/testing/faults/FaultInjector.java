@@ -122,8 +122,10 @@ final class FaultInjector {
       case UPGRADE -> runUpgrade(List.of());
       case CRASH_DURING_UPGRADE -> runUpgrade(List.of(server, control.getLeader()));
       case LEADER_ISOLATION_DURING_UPGRADE -> isolateLeaderDuringUpgrade();
-      case RESTART_UNDER_OVERLOAD -> restartUnderOverload(domain, Stop.PLANNED);
-      case POWER_LOSS_UNDER_OVERLOAD -> restartUnderOverload(domain, Stop.POWER_LOSS);
+      case RESTART_UNDER_FLOW_CONTROL -> restartUnderOverload(domain, Stop.PLANNED, "4m");
+      case POWER_LOSS_UNDER_FLOW_CONTROL -> restartUnderOverload(domain, Stop.POWER_LOSS, "4m");
+      case RESTART_UNDER_OVERLOAD -> restartUnderOverload(domain, Stop.PLANNED, "32m");
+      case POWER_LOSS_UNDER_OVERLOAD -> restartUnderOverload(domain, Stop.POWER_LOSS, "32m");
       case ALL_SERVERS_RESTART -> restartNodes(cluster.getServers(), Stop.PLANNED);
       case ALL_SERVERS_ERASED -> eraseServers(cluster.getServers());
       case ALL_SERVERS_BIT_FLIPS -> flipBits(cluster.getServers());
@@ -170,12 +172,14 @@ final class FaultInjector {
     }
   }
 
-  private void restartUnderOverload(List<LocalNode> servers, Stop stop) throws Exception {
+  private void restartUnderOverload(List<LocalNode> servers, Stop stop, String writeBufferSize)
+      throws Exception {
     for (LocalNode server : cluster.getServers()) {
       control.setFault(server, new DiskFault(DiskFault.Type.SLOW, listDirectories(server)));
     }
     overload.runDuringBurst(
         random.nextLong(),
+        writeBufferSize,
         () -> {
           restartNodes(servers, stop);
           for (LocalNode server : cluster.getServers()) {

@@ -54,8 +54,8 @@ public final class FaultsScenario extends Scenario {
               + " after which a server counts as dead and a disk as hung.")
   private Duration maxFaultTime = Duration.ofSeconds(14);
 
-  @Option(names = "--kinds", split = ",", description = "The kinds of faults.")
-  private List<FaultKind> kinds = List.of(FaultKind.values());
+  @Option(names = "--kinds", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
+  private List<FaultKind> kinds = FaultKind.listDefaults();
 
   @Override
   protected void runScenario(Report report) throws Exception {

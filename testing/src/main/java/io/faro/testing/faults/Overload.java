@@ -1,5 +1,6 @@
 package io.faro.testing.faults;
 
+import io.faro.client.ClientOptions;
 import io.faro.core.Hashing;
 import io.faro.testing.bench.Report;
 import io.faro.testing.harness.BenchCluster;
@@ -12,6 +13,7 @@ import io.faro.testing.load.TransferStatistics;
 import io.faro.transport.proto.ServerLoad;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -38,13 +40,19 @@ final class Overload {
     this.cluster = cluster;
   }
 
-  /** Starts a burst, runs {@code action} when the buffers are full, and waits for the burst. */
-  void runDuringBurst(long seed, Action action) throws Exception {
+  /**
+   * Starts a burst, runs {@code action} when the buffers are full, and waits for the burst.
+   *
+   * @param writeBufferSize bounds each attempt's unsaved bytes, and so what a stop redirects
+   */
+  void runDuringBurst(long seed, String writeBufferSize, Action action) throws Exception {
     long bufferBytes =
         cluster.getServerLoads().stream().mapToLong(ServerLoad::getBufferCapacityBytes).sum();
     long jobBytes = BUFFER_MULTIPLE * bufferBytes / JOB_COUNT;
+    Map<String, String> properties = cluster.getClientProperties();
+    properties.put(ClientOptions.WRITE_BUFFER_SIZE.key(), writeBufferSize);
     try (FaroEngine engine =
-        FaroEngine.open(cluster.getClientProperties(), new FaroEngine.Topology(JOB_COUNT, 2, 2))) {
+        FaroEngine.open(properties, new FaroEngine.Topology(JOB_COUNT, 2, 2))) {
       List<CompletableFuture<JobRecord>> runs =
           IntStream.range(0, JOB_COUNT)
               .mapToObj(
