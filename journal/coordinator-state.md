@@ -51,3 +51,7 @@ The excess is JIT warm-up: the processes are 90 s old, and run the upgrade code 
 profile of the restart, the C2 compiler threads took 0.5 of 1.65 cores. The deltas stay, because they save
 the leader's network a map of about 30 kB in each of 1,500 responses a second. The flag is not a default: a
 coordinator runs for weeks, and the flag's cost for TLS handshakes after a failover is not measured.
+
+A later profile of the restart, on a loaded machine, found no cheap fix either. Of 1.6 cores, the I/O threads of the
+three processes took 0.49, the C2 compiler 0.39, the leader's logic 0.29 and Ratis 0.25. The upgrade controller was 10% of
+the leader's Java samples, and inventories were 24%.

@@ -9,7 +9,7 @@ planned restart, while a crash starts one quickly.
 
 - **Events, not periods.** With a 1 s heartbeat, a wave would wait for a period at the order and again
   at the verification. The leader instead asks a server for a heartbeat when it has news, and runs the
-  controller 5 ms after a relevant one. In virtual time, 400 servers with 1 s restarts take under 21 s
+  controller 20 ms after a relevant one. In virtual time, 400 servers with 1 s restarts take under 21 s
   (`UpgradeTest`). Over sockets, 1,000 synthetic servers with 0.5 s restarts took 12.5 to 16.5 s.
 - **The lock names the incarnation.** A new leader repeats the drain order, and a server that has
   already restarted ignores it. A resumed step keeps the old incarnation if the server runs the target
@@ -23,8 +23,7 @@ planned restart, while a crash starts one quickly.
 
 - One wave of flush-ahead seemed enough. On 40 machines with 5 MiB/s disks at peak load, drains took 2 to
   11 s and the upgrade 199 s, because a wave's time cannot clear 60 to 90 MB at 2 MB/s of spare
-  bandwidth. Now the waves of the next 60 s flush ahead, and new groups avoid the next wave. The gain of
-  each change by itself has not been measured.
+  bandwidth. Four waves were not enough for 400 servers either; see [wave-duration.md](wave-duration.md).
 - A lock first suppressed repair until it expired. A server that crashed during its flush then left
   blocks with one copy for 5 minutes. Now only a server that reported its flush gets that time, or one
   that the current leader has never heard.

@@ -46,6 +46,30 @@ guess was that a dynamic dump cannot cope with running threads: the static dump 
 was a lambda that implemented an interface of picocli, whose class files have the Java 5 format. Named
 classes fixed it.
 
+## An archive without an operator
+
+The run on 400 machines had no archive, because the step was optional, and a start on one core took 3.4 s. The
+supervisor now writes archives by itself.
+
+| Option | Result |
+|---|---|
+| Ship a class list from the build | Not built. Every build would need the training run. |
+| Run the new version's training in the background | Not built. It runs code that nobody has ordered yet, for 14 s. |
+| Let the running node list its classes, and dump that list from the new version's jars | Chosen. It takes 4.8 CPU-seconds, and the list fits the host's configuration. Classes that are new in a version load from its jars. |
+
+An empty server pinned to one core of a loaded machine, from process start to its open port. Medians of 3 runs:
+
+| Archive | Wall, s | CPU, s |
+|---|---|---|
+| None | 2.45 | 2.38 |
+| From `faro archive-classes` | 1.42 | 1.37 |
+| From the node's list | 1.31 | 1.29 |
+| The same, verifying the archive's checksum and listing classes again (chosen) | 1.27 | 1.25 |
+| From the node's list, C1 only | 0.83 | 0.75 |
+
+Nearly half of what remains is the JIT compiler, which the data path needs. On separate one-core machines under load,
+the median start fell from 3.4 s (400 servers) to 1.7 s (40 servers).
+
 ## Commands
 
 `faro status` on JDK 17. Each row adds to the one above; three alternating rounds of two runs, at a load
