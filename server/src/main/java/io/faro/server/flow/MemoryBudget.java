@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shares memory fairly among applications, by the rule of a {@link Headroom}. Urgent requests have
- * their own queue, which is served first. Thread-safe.
+ * their own queue, and no other request is granted while one waits. Thread-safe.
  */
 public final class MemoryBudget {
   /** The memory behind a budget. Its figures exclude the budget's reservations. */
@@ -184,7 +184,8 @@ public final class MemoryBudget {
 
   private boolean canReserve(long applicationId, long byteCount, boolean urgent) {
     long remainingBytes = pool.getFreeBytes() - reservedBytes - byteCount;
-    return remainingBytes >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent);
+    return (urgent || urgentWaiters.size() == 0)
+        && remainingBytes >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent);
   }
 
   private long getUsedBytes(long applicationId) {
