@@ -63,3 +63,9 @@ start of the burst went from 1.2 to 0.9 s, which is within the noise. Both chang
 flight. The second does nothing with `replication=server`, where the writer sees one copy.
 
 The reserve is finite. A backlog for the wave's servers that exceeds the fleet's reserves still waits for the disks.
+
+The audit found two more things ([audit.md](audit.md)). Priority was not strict: small ordinary pushes took the space that a
+flush freed whenever the first redirected request did not fit, and a small backlog took 7.0 s. No ordinary push is now
+admitted while a redirected one waits; in a trial, the longest of seven stops then took 3.7 s. And with the default write
+buffers, stopping one overloaded server in six takes 13 to 20 s. That remains. The backlog is in the writers, so the remedy
+would be there: an attempt's unsaved bytes would start small and grow only while its pushes are saved promptly.

@@ -82,6 +82,21 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void smallRequestsLeaveFreedMemoryToAWaitingUrgentOne() {
+    Reservation all = budget.tryReserve(1, 256L * MIB, false);
+    CompletableFuture<Reservation> urgent = budget.reserve(3, 2L * MIB, true, 0, () -> true);
+    CompletableFuture<Reservation> ordinary = request(2);
+
+    all.shrinkTo(255L * MIB);
+    assertThat(ordinary).isNotDone();
+    assertThat(budget.tryReserve(4, 1, false)).isNull();
+
+    all.shrinkTo(253L * MIB);
+    assertThat(urgent).isCompleted();
+    assertThat(ordinary).isCompleted();
+  }
+
+  @Test
   void smallRequestDoesNotOvertakeAWaitingOneOfItsApplication() {
     budget.tryReserve(1, 200L * MIB, false);
     CompletableFuture<Reservation> large = budget.reserve(1, 100L * MIB, false, 0, () -> true);
