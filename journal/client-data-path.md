@@ -33,5 +33,4 @@ allocation of direct memory 6% and checksums 4%. `small` took 16.5 ms at the med
 
 ## Left
 
-- 16 attempts hold more direct memory than the 64 MiB that the allocator keeps for reuse.
 - On `tiny`, thread wake-ups between task, loop and I/O threads are about 15% of the samples.

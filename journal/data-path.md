@@ -1,8 +1,8 @@
 # The CPU cost of the data path
 
 The targets are 1.5 server CPU-s/GB for `bin/faro-bench throughput --shape large` and 2.5 for
-`--shape tiny`. **Both are missed, at 4.9 and 7.4.** This note has the roofline, the
-profiles, and the attempts. None of these attempts was kept; the earlier gains are in
+`--shape tiny`. **Both are missed, at 4.7 and 8.6.** This note has the roofline, the
+profiles, the changes and the failed attempts. Earlier gains are in
 [storage-performance.md](storage-performance.md) and [transport.md](transport.md).
 
 Two 32-core virtual machines were used. **A** is an AMD EPYC of family 25 that ran nothing else, though
@@ -11,6 +11,54 @@ the roofline. **B** is an AMD EPYC of family 26 at a load average of 60 to 350. 
 from A unless marked, on JDK 17, with default durability, checksums and authentication.
 
 ## Result
+
+The tag `baseline` and commit `5cd0c3c`, alternately, with the same number of warm-up runs. The last four runs of
+`large` are from a second instance, and were added because the first four suggested a lower rate. The host became
+busier in the third and fourth pair. No run had a wrong answer or a failed job.
+
+| Shape | Field | `baseline` | `5cd0c3c` |
+|---|---|---|---|
+| `large` | Server CPU-s/GB | 5.21, 4.92, 5.66, 5.58; 5.44, 5.82, 5.03, 4.71 | 4.85, 4.63, 5.76, 5.81; 5.09, 4.35, 4.28, 4.46 |
+| | Client CPU-s/GB | 3.98, 3.72, 4.57, 3.43; 3.86, 4.03, 3.46, 3.28 | 3.38, 3.30, 3.89, 4.12; 3.70, 3.05, 3.04, 3.15 |
+| | GB/s with the final flush | 1.30, 1.19, 0.89, 1.15; 1.11, 1.08, 1.21, 1.25 | 1.01, 1.04, 0.83, 0.77; 1.09, 1.05, 1.10, 1.10 |
+| | 12 direct `dd` writers afterwards, GB/s | 2.51, 1.96, 1.80, 1.99 | 2.26, 2.10, 1.51, 1.72 |
+| | Job time, s | 2.11, 2.45, 2.95, 2.20; 2.41, 2.55, 2.39, 2.20 | 2.68, 2.58, 2.52, 3.45; 2.65, 2.53, 2.20, 2.26 |
+| `tiny` | Server CPU-s/GB | 7.44, 7.62, 9.70, 10.31 | 7.64, 7.33, 9.66, 10.53 |
+| | Client CPU-s/GB | 6.62, 6.48, 9.00, 9.08 | 6.55, 6.47, 8.14, 10.54 |
+| | GB/s with the final flush | 0.38, 0.34, 0.27, 0.26 | 0.43, 0.41, 0.33, 0.30 |
+| | Job time, s | 1.98, 1.97, 2.35, 2.36 | 1.49, 1.45, 1.93, 2.21 |
+| `small` | Server CPU-s/GB | 8.85, 9.65, 12.66, 14.35 | 6.59, 6.96, 6.37, 8.94 |
+| | Job time, ms | 14.3, 13.1, 18.0, 21.7 | 12.4, 14.5, 12.6, 19.0 |
+
+At the median, `large` takes 11% less server CPU and 12% less client CPU, though the ranges overlap. `tiny` jobs are
+21% shorter at the same CPU cost. **`large` with the final flush is slower in all eight pairs, by 11% at the median, and
+the cause was not found.** The disk limits that rate: two copies are 89 to 110% of `dd`, so write size and queue depth
+were left alone. An untested guess is the pause between runs, which differs between the two versions of the scenario and
+lets the host drain its write cache. The first three changes below gave 1.21, 1.04 and 1.11 against 1.28, 1.15 and 0.99.
+
+## Changes
+
+| Change | Own gain |
+|---|---|
+| Responses share the buffer's pages, which have reference counts | B, both variants at once, three times. Profile samples of loading and sending, over those of receiving and appending: 0.63, 0.57, 0.57 against 0.83, 0.80, 0.77. Serving costs 26% less, and the send itself hardly more. Not resolvable in the total by itself. |
+| `SO_RCVLOWAT` of up to 512 KiB while a payload arrives | `large` at 2 GB, both variants at once. CPU-s of I/O threads per run: 5.2, 6.3, 4.8 against 5.8, 6.6, 5.3, with 11 to 29% fewer wake-ups. None for `tiny`. |
+| The allocator keeps buffers until they have been unused for 10 to 20 s | Page faults and zeroing of new buffers were 12% of the client's profile on B. Client CPU-s/GB on B: 1.81, 1.76, 2.01 against 1.97, 2.01, 2.01, which is within the noise. |
+| These three together | `large`: server 4.94, 4.82, 4.86 against 5.33, 5.42, 4.83; client 3.55, 3.49, 3.33 against 3.90, 4.00, 3.76 |
+| The first read of a shuffle indexes all of its runs, one at a time | `tiny` jobs: 1.70, 1.78, 1.45 s against 2.01, 2.13, 1.96. Readers had waited for the sort of each of the 18 groups in turn. Starting at the partition that is read first was added later, and not timed by itself. |
+| Inlining boundaries | A third less compiler time: [server-jit-cost.md](server-jit-cost.md) |
+
+The low-water mark is reset after 50 ms, so that a slow peer does not look silent. It was tested only on a recent Linux kernel.
+
+| Rejected | Result |
+|---|---|
+| Give an I/O thread the payload buffer that it released last, for its CPU cache | `large`, CPU-s of I/O threads per run: 15.4, 14.5, 15.3 against 15.8, 16.4, 15.8. Other threads, which it does not affect, varied as much. |
+| Huge pages again, for `large` | 4.95, 5.10, 5.25 against 4.89, 5.36, 5.24 |
+| Touch each 4 KiB of a page before copying it, to overlap TLB misses | Copy loop on B, CPU-s/GB: 0.11 to 0.17 against 0.12 |
+| Sort a response's extents by address, so that tiny blocks can be shared too | Interleaved attempts fragment the extents of `tiny`, so it is still copied. Sorting removed that copy, but saved only 2% of one profile on B, because the send became slower. |
+
+The Spark executor's profile on B is flat: LZ4 12%, socket calls 15%, and no other part of Faro above 6%. It was not changed.
+
+## Result before these changes
 
 The tag `baseline` and commit `b1d8c4b`, alternately, three times each, without a profiler. The baseline
 was given the same number of warm-up runs. No run had a wrong answer or a failed job.
@@ -35,7 +83,7 @@ the window sort. The figures below are higher, because they were taken with a pr
 ## Roofline
 
 For each byte of a job, two servers receive it, verify it, copy it into the buffer and copy it out for
-the flush. One server copies it into a response and sends it. A single-purpose Java loop timed each
+the flush. One server copies it into a response, which large blocks now avoid, and sends it. A single-purpose Java loop timed each
 step, with 2 MiB transfers and 256 MiB of memory for each thread. CPU-s/GB, ranges of two measurements:
 
 | Step | Count | 1 thread | 16 threads |
@@ -113,11 +161,34 @@ Opening a file and making one direct read cost about 40 µs of CPU on B, for 4 K
 read-ahead could serve 20 partitions of 3 KB for the price of one, but on a disk limited by bandwidth it
 multiplies the cost of reads that are not adjacent. It was not built.
 
+## Direct I/O or the page cache, in a cluster
+
+`direct-io` on and off on 24 cores of B, alternately. The page cache had no size limit, so every read hit it, and the
+kernel's writeback threads are not counted.
+
+| Workload | Field | **Direct** | Page cache |
+|---|---|---|---|
+| `large --size 3g` | Server CPU-s/GB | 4.11, 4.30, 4.05 | 5.15, 4.86, 4.73 |
+| | GB/s with the final flush | 0.78, 0.64, 0.61 | 0.88, 0.71, 0.87 |
+| The same with 128 MiB buffers, so that reads miss them | Server CPU-s/GB | 6.54, 7.31, 6.61 | 7.10, 6.87, 7.52 |
+| | Job time, s | 7.3, 8.1, 6.6 | 4.8, 4.8, 4.8 |
+| Job mix: `upgrade` on 20 servers without a disk throttle, 10 waves; one run, both at once | Added delay, p99 (noise 0.04) | 0.04 s | 0.08 s |
+| | Server CPU-s in 21 s before the upgrade | 52.7 | 53.2 |
+
+Direct I/O stays the default: it takes less CPU, and needs no memory beyond the buffer. The page cache is faster when
+memory is spare, and stays as `direct-io=false`.
+
+**The page cache side still lacks `sendfile`.** It would run on a network thread, and block there whenever a page is not
+cached. One hung disk would then stop the keepalives and the pushes of every connection on that thread, whereas today it
+blocks only its own threads. Reading the range first on a disk thread avoids most of that, but also spends most of the
+0.15 CPU-s/GB that `sendfile` saves.
+
 ## What could close the gap
 
-- Sending responses from the buffer's pages would remove one of the five copies. Pages would need
-  reference counts, so that a slow reader pins only what it reads.
-- Writing large blocks in arrival order, straight from aligned pages, would remove two more. It needs a
-  new segment format, and makes each block a separate disk read.
+Without the compiler, `large` takes about 3.9 CPU-s/GB: 1.6 in the kernel for sockets, 1.6 in the I/O threads' user
+code, 0.55 for the flush's copy and 0.15 for its writes. The sockets alone exceed the target. Neither of these was built:
 
-Together they would lower the roofline at 16 threads to about 2.1-2.6, still above the target.
+- Receiving into the buffer's pages would remove one copy on each server. Runs would need gaps for aborted and corrupt
+  pushes, and checksums and reads would have to span pages.
+- A segment format with padding between large blocks could be written straight from the pages, still in partition order.
+  It would save at most the 0.55.

@@ -35,3 +35,25 @@ Two alternating rounds; the median of three runs each.
 Both save about a fifth in a process that is a minute old. Neither was measured in a steady state or on
 the per-block loops of the `tiny` shape, where less inlining may cost more than it saves. A server runs
 for weeks and compiles once, so these figures alone do not justify changing the default.
+
+## Inlining boundaries
+
+A global limit was measured again on a quiet machine. `-XX:MaxInlineLevel=9 -XX:FreqInlineSize=50
+-XX:InlineSmallCode=500` halved the compiler's time, but made the I/O threads' user code of `tiny` 15 to 17% slower.
+
+`-XX:+LogCompilation` then showed that ten compilations took more than half of C2's time. They were the same call chain,
+from Netty's `fireChannelRead` to the store, inlined again into each of its members: these become hot at the same moment, so
+none is compiled yet when its caller is. `node.jvm-options` now has `dontinline` commands for code that runs once per
+request. The loops that run once per block keep their inlining.
+
+The variants of each row ran at the same time on 8 busy cores: `throughput --shape tiny --size 200m --partitions 100
+--servers 3`, in which requests dominate.
+
+| Variant | Compiler CPU-s, against the default | I/O threads' user CPU-s in each late run, against the default |
+|---|---|---|
+| 18 patterns, mostly of single methods | 29.5 against 45.0; 19.2 against 24.8 | 1.12 against 1.13; 0.64 against 0.66 |
+| **12 patterns, mostly of packages and classes** | 16.3 against 24.8 | 0.64 against 0.66 |
+| `-XX:MaxInlineLevel=7 -XX:InlineSmallCode=1200` | 31.6 against 45.0 | 1.18 against 1.13 |
+
+The patterns are kept. They help a server in its first minutes, and do nothing for an old one. A renamed class makes
+its pattern match nothing, without an error.
