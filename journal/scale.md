@@ -76,8 +76,7 @@ This run does not replace the full-buffer result. Its burst was 180 MB for each 
 delayed three recorded reads by 5.1 to 8.0 s, which the checker reports as violations. One group reached a
 fourth server.
 
-Redirected slices have since moved to the front of the client's queue (5c27870). That is not measured. Still
-to do: give them priority in the server's credit queue, and repeat the wave with full buffers at this size.
+Redirected slices have since moved to the front of the client's queue (5c27870). That was not enough: see below.
 
 ## A mistake in the harness
 
@@ -94,3 +93,49 @@ load machines. The job rate for each server was halved and the byte rate kept. N
 wrong answer or failure, and no violation in the 3,525 recorded jobs. One server's machine was lost during the
 upgrade, unplanned, and was skipped. Some jobs were delayed by 3 to 6 s during the first six waves; the cause was
 not investigated. The repeat of the 1,000-server simulation was stopped before it had a result.
+
+## 40 servers again: every scenario (b604617 to 5cd0c3c)
+
+The overload of the 400 servers reproduced here at a tenth of the cost, with a redirect of 24 s; the fix is in
+[flow-control.md](flow-control.md). With [wave-duration.md](wave-duration.md)'s first changes, the upgrade took 95 s.
+
+Three scenarios assumed one machine:
+
+- `slow-restart` signalled its own processes, and now takes `--stop-time`. It then missed that time, because it counted
+  duplicates over 7,200 connections in turn.
+- `split-storm` reported 459 reassignment requests. All were Raft and peer-state calls among three coordinators; the default
+  is one. They are now excluded, and the repeat had none.
+- `full-buffer` on one four-core load machine reached only 85% and 64% dirty. Its throughput ratio was 1.05 and its longest
+  redirect 1.5 s, with a read wait of 7.3 s and a group on 4 servers. One application can no longer fill more than 90% of a
+  buffer, so the filler now has 300. That version ran only on one machine.
+
+The auditor checked the last two changes and found them as strict. Spark, with 1,200 task slots, ran through a whole
+upgrade with 90 s restarts. One server's machine was lost, unplanned, in its last waves, and no job failed.
+
+## 401 servers with full buffers (527a760)
+
+The workload was that of the 57 s run. The reserve lowers the mean dirty fraction, so the wave now also starts 12 s after
+65%; it started 17 s after the burst, at 75%.
+
+**The longest redirect fell to 5.9 s, which still breaks the limit.** Ten of 40 load machines passed 5 s, all in the first
+seconds of the burst, before any server stopped. The fleet then took 11 GB/s through tunnels on one-core machines, and a
+push that is repeated to the spare counts from its first send. No machine's maximum rose above 5 s during the waves. The
+figure is cumulative, so on those ten a later redirect of 5 to 5.9 s would be hidden.
+
+The history had no wrong answer and no failure, but 32 writes and 38 jobs waited over 5 s, the longest write that I looked at
+for 22 s. The checker does not tell flow control from a redirect. Reads with `disk` durability waited out the restart, up to
+93 s. The leader's power loss delayed a replicated job by at most 1.5 s, and the server's by 2.8 s.
+
+Only the first wave was as planned. With 401 servers, its domain had one more, which became wave 2. The recorded load had
+`disk` durability, so the coordinator spaced the waves, and wave 3 started as the load ended. **This step is still open.**
+
+## 400 servers, whole fleet (527a760)
+
+The upgrade took 115 s instead of 270 s and met every target. The first wave took 17 s, the others 3 to 10 s, and the
+coordinators 13 s. No recorded load ran beside it. The read wait of 0.5 s is partly a narrower definition: waits for slow
+replicas no longer count. The maximum added delay, which includes them, went from 1.5 to 1.4 s.
+
+## The simulation with 1,000 servers
+
+Two seeds finished without a violation, before 527a760: one with three upgrades and 11,490 jobs, and an overloaded one,
+whose time limits were not checked. Four seeds drew 90 s restarts, which take over an hour each, and were stopped.
