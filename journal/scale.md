@@ -117,10 +117,10 @@ upgrade with 90 s restarts. One server's machine was lost, unplanned, in its las
 The workload was that of the 57 s run. The reserve lowers the mean dirty fraction, so the wave now also starts 12 s after
 65%; it started 17 s after the burst, at 75%.
 
-**The longest redirect fell to 5.9 s, which still breaks the limit.** Ten of 40 load machines passed 5 s, all in the first
+**The longest redirect fell to 5.9 s, which still breaks the limit.** Nine of 40 load machines passed 5 s, all in the first
 seconds of the burst, before any server stopped. The fleet then took 11 GB/s through tunnels on one-core machines, and a
-push that is repeated to the spare counts from its first send. No machine's maximum rose above 5 s during the waves. The
-figure is cumulative, so on those ten a later redirect of 5 to 5.9 s would be hidden.
+push that is repeated to the spare counts from its first send. No machine's maximum rose after the first wave began,
+and 16 stayed under 2.7 s. The figure is cumulative, so the waves' own redirects are known only to be below each maximum.
 
 The history had no wrong answer and no failure, but 32 writes and 38 jobs waited over 5 s, the longest write that I looked at
 for 22 s. The checker does not tell flow control from a redirect. Reads with `disk` durability waited out the restart, up to
