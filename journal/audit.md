@@ -82,7 +82,7 @@ The 30 cold JVMs were short of CPU: jobs took 3 s before any fault. The same run
 violation. In the first two rows, the longest delay of a replicated job by a crash, pause or partition
 was 3.0 s. No uninterrupted hour of `faults` has a verdict.
 
-## Final audit of `0245e99`
+## Audit of `0245e99`
 
 Wire format 1, disk format 1. `faults` ran with seeds 101, 102 and 103: 90 faults of 30 kinds, 17,274
 jobs, 94,208 attempts and 69,438 complete reads. The three clusters had eight cores and the lowest
@@ -116,7 +116,7 @@ the kinds `disk_bit_flips`, `all_servers_bit_flips` and `all_coordinators_kill` 
 seeds 101 and 102 (749 jobs). That is a shorter run under other conditions, and does not replace a repeat
 of the audit on a quiet machine.
 
-## After the audit
+## After that audit
 
 `0c93e37` bounds the backoff of a failed renewal by the renewal interval, which is at most a quarter of the lease.
 These runs used the same checker, but the author of that fix started them. The audit's CPU starvation was not
@@ -132,3 +132,85 @@ reproduced, so they do not prove the cause of its lease expiries.
 | `6e264d0` | Simulation, a power loss before each disk operation: 1,692 runs | | 0 |
 
 In seeds 111 to 113, a crash, pause, partition or hung disk of one server delayed a replicated job by at most 2.5 s.
+
+## Audit of `527a760`
+
+Wire format 1, disk format 1. **No data promise was broken. The 5 s redirect is not met in an overloaded fleet.**
+
+`faults` gained what earlier audits lacked: five partitions of coordinators, stops under fleet-wide overload, and Spark
+jobs beside the recorded load (`--spark-jobs`). TLS needs only `--node-option`. The runs had eight cores of their own, and
+the hypervisor stole at most 1.1% of a run's time. Each cluster had 6 servers and 3 coordinators.
+
+| Run | Time | Faults | Recorded jobs | History violations | Longest redirect under overload |
+|---|---|---|---|---|---|
+| `faults --seed 8101` | 10 min | 37 | 3,506 | 0 | 1.1 s |
+| `faults --seed 8104 --spark-jobs 3`, with TLS | 12 min | 37 | 4,747 | 0 | 2.8 s |
+| Seed 8101, only the two kinds `*_under_flow_control` | 4 min | 17 | 1,604 | 0 | **5.4 s** |
+| Seed 7002, the two kinds `*_under_overload` | 40 s | 2 | 95 | 0 | **8.5 s** |
+| A mixed fleet with `64e59f7` | 4 min | 5 | 1,281 | 0 | |
+| Simulation, 2,000 seeds from 740,001 | | | 62,836 | 0 | |
+| Simulation with 30 servers, 60 seeds from 750,001 | | | 10,165 | 0 | |
+
+The third and fifth runs shared the cores, which were then 60% busy. The mixed fleet started as `64e59f7`, with a
+`record-load` of each build running throughout. Three servers were upgraded, one server of each version was killed, and
+the upgrade was finished and then rolled back, coordinators included.
+
+| Promise | Check | Result |
+|---|---|---|
+| Saved means two memory copies or one disk copy | Acknowledgements on the wire, for every attempt | Holds |
+| Saved blocks survive one failed domain and any planned restart | Histories | Holds |
+| Each committed byte is read once, and nothing else; no damaged data | Histories, with bit flips on disks and connections | Holds |
+| A loss is explicit and names the partition | 1,410 failed reads, each explained by an erasure or corruption | Holds |
+| No job fails; a read waits at most 120 s | Histories | Holds |
+| One failure delays a replicated job by at most 5 s | Histories; the longest delay was 2.6 s | Holds without overload |
+| Writes are redirected within 5 s | Histories; `overload_max_write_redirect_s` | **Not under overload** |
+| Running jobs need no coordinator, and no lease expires meanwhile | Coordinators killed or cut off for longer than the lease | Holds |
+| Spark answers correctly and recomputes only after a loss | 355 jobs; 17 maps were recomputed, all after damage to every server | Holds |
+| Adjacent versions and old clients work together; a rollback keeps the data | The mixed fleet | Holds |
+| Isolation, roles, key rotation, quota, secrets in Spark's log | `EveryMethodIT`, `RequestTest`, `SecurityIT`, `StartupIT` | Not in histories; not run by this audit |
+
+### Redirects under overload
+
+All disks write 6 MiB/s, eight applications write twice the size of all buffers (32 MiB each), and one server in six stops
+when the mean is 70% dirty. A redirect lasts until its blocks are saved. The histories exempt these faults from the 5 s
+limits, because flow control delays every job, here by up to 20 s.
+
+| Commit | Write buffer | Stops | Longest redirect | Note |
+|---|---|---|---|---|
+| `059d342` | 32 MiB | 2 | 19.4 s | Cores saturated by other work |
+| `059d342` | 32 MiB | 2 | 13.3 s | The same kinds and seed on idle cores |
+| `5cd0c3c` | 4 MiB | 4, 2, 2 | 3.5 s, **5.4 s**, 4.7 s | Seeds 7002, 8101 and 8102 |
+| `5cd0c3c` | 4 MiB | 5 | **7.0 s** | The client counted the redirected bytes |
+| `5cd0c3c` with strict priority | 4 MiB | 7 | 3.7 s | The same client |
+| `527a760` | 4 MiB | 2, 2, 17 | 1.1 s, 2.8 s, **5.4 s** | |
+| `527a760` | 32 MiB | 2 | **8.5 s** | |
+
+The first explanation was that the backlog exceeded the other servers' reserves plus 5 s of their disks, 166 MiB. That
+became the documented bound, and the 4 MiB kinds were added to test it. **The bound was wrong.** The stop that took 7.0 s
+redirected only 66 MiB, but 27 MiB of it to one server: a redirect goes to its group's other primaries, and when no server
+has headroom it moves no further. Ordinary pushes could also take freed memory while a larger redirected one waited.
+`527a760` gives redirected pushes strict priority. Seven stops suggested that this sufficed, and 17 showed that it does
+not. The guarantee now excludes overload. The check keeps its limit of 5 s, so `faults` sometimes exits with 1; the 32 MiB
+kinds missed it in every run, and run only when named.
+
+### Review of the changes since `64e59f7`
+
+No loss, wrong answer, use after free or unbounded wait was found by reading. One gap was fixed: an overdue redirect
+could use a fallback server that was declared dead, whose later loss would have started no repair.
+
+| Test or figure that was changed | As strict? |
+|---|---|
+| The test of redirected blocks' order was replaced by two | Not for `disk` durability or credits. `RedirectCreditTest` and `RedirectedPushTest` now cover them, and fail if a credit loses its flag. |
+| `upgrade --burst-size` also starts 12 s after a mean of 65% dirty | Yes for the failed run, whose wave came 10.4 s after that point. Either rule also starts when the burst ends, so check the plot. |
+| `full-buffer` fills with 300 applications | Yes, if `wave_dirty_fraction` is at least 0.9 |
+| `split-storm` ignores requests between coordinators | Yes |
+| `max_read_wait_s` omits waits for holders that are slow but up | No. It matches the guarantee, but is not comparable with earlier figures. Histories use their own clock. |
+
+### Not checked
+
+- The delays in the table of repairs. Tests check that each repair finishes, not when it starts.
+- That writes leave a stopped server within 5 s while they cannot be saved elsewhere. Only scripted client tests cover it.
+- Real processes with several servers in a domain, or real packet loss. Bit flips are injected above TLS.
+- Spark with separate executors, or Spark 4, under these faults.
+- Reads near the 120 s limit on real processes: the longest in the first two runs took 28 s.
+- A change of the wire or disk format, since both builds have format 1.
