@@ -67,5 +67,6 @@ The reserve is finite. A backlog for the wave's servers that exceeds the fleet's
 The audit found two more things ([audit.md](audit.md)). Priority was not strict: small ordinary pushes took the space that a
 flush freed whenever the first redirected request did not fit, and a small backlog took 7.0 s. No ordinary push is now
 admitted while a redirected one waits; in a trial, the longest of seven stops then took 3.7 s. And with the default write
-buffers, stopping one overloaded server in six takes 13 to 20 s. That remains. The backlog is in the writers, so the remedy
+buffers, stopping one overloaded server in six took 13 to 20 s before that fix and 8.5 s after it. With 4 MiB write buffers, the longest
+of 17 stops took 5.4 s. That remains. The backlog is in the writers, so the remedy
 would be there: an attempt's unsaved bytes would start small and grow only while its pushes are saved promptly.
