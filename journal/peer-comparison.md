@@ -14,9 +14,56 @@ The targets are relative to Celeborn 0.7.0, so they need both systems on one mac
 - The built-in shuffle took 12.5 s for 200 MB in a trial with 200 partitions, where it writes one file per map and partition.
   Its measured runs set `spark.shuffle.sort.bypassMergeThreshold=0`.
 
-## Throughput
+## Throughput on reserved cores
 
-Faro at `24da757`; no later gain was measured. Each entry is seconds/server CPU-s/client CPU-s @load average. Faro's
+Faro at `be714f7`. 24 cores, or 22 for `tiny` through Spark; the hypervisor stole 0.2 cores on average and 1.4 at most. Each
+entry is job seconds, plus Faro's final flush/server CPU-s/client CPU-s. A `small` run is 50 jobs.
+
+| Shape | Client | System | Warm-up runs | Measured runs |
+|---|---|---|---|---|
+| `large` | Java | Faro | 3.8+3.1/41/26, 1.8+5.0/20/13, 2.0+3.7/20/10, 1.9+4.0/18/12 | 1.7+5.3/14/10, 1.6+3.7/16/10, 1.7+4.0/15/11 |
+| `large` | Java | Celeborn | 9.4/136/34, 3.6/48/16, 2.8/33/14, 2.9/32/13 | 2.3/27/9, 2.1/25/10, 1.9/24/10 |
+| `large` | Java | Celeborn, `fsync` | 13.4/135/39, 9.2/58/16, 8.1/37/14, 7.1/34/11 | 7.0/30/12, 6.9/28/10, 7.4/29/10 |
+| `large` | Spark | Faro | 4.4+2.1/29/43, 2.6+3.6/20/26, 2.8+3.9/20/24, 2.6+4.0/17/23 | 2.6+3.5/14/22, 2.5+3.7/15/23, 2.3+3.3/12/21 |
+| `large` | Spark | Celeborn | 7.3/114/47, 3.4/34/30, 3.5/38/29, 3.2/32/27 | 3.0/30/26, 3.1/29/25, 2.9/28/25 |
+| `large` | Spark | Built-in | 2.1/0/36, 1.6/0/25, 1.6/0/25, 1.6/0/25 | 1.6/0/25, 1.5/0/23, 1.5/0/24 |
+| `tiny` | Java | Faro | 4.6+1.0/42/35, 1.7+1.3/19/11, 1.4+1.3/13/9, 1.3+1.4/9/9, 1.2+1.3/9/8 | 1.0+1.4/8/8, 1.0+1.5/8/7, 1.1+1.2/8/8 |
+| `tiny` | Java | Celeborn | 10.0/122/60, 4.3/51/25, 3.7/39/21, 3.5/37/19, 3.2/35/16 | 3.3/37/18, 3.2/35/17, 3.2/33/17 |
+| `tiny` | Spark | Faro | 4.7+1.1/24/46, 3.2+1.2/14/31, 2.7+1.3/11/26 | 1.8+1.1/7/17, 1.9+1.0/6/18, 1.7+1.0/6/17 |
+| `tiny` | Spark | Celeborn | 11.2/107/87, 7.7/48/67, 6.4/42/49 | 5.0/30/37, 5.0/26/36, 4.8/26/36 |
+| `tiny` | Spark | Built-in | 30.0/0/304, 28.4/0/296, 23.6/0/272 | 21.9/0/252, 20.8/0/251, 20.3/0/244 |
+| `small` | Java | Faro | 2.1+0.5/14/8, 0.9+0.7/5/4, 0.8+0.7/4/5 | 0.5+0.6/3/2, 0.6+0.6/3/2, 0.5+0.6/3/2 |
+| `small` | Java | Celeborn | 11.8/47/23, 9.6/25/9, 9.3/16/7 | 9.2/18/6, 9.2/14/4, 9.2/13/5 |
+| `small` | Spark | Faro | 4.0+0.5/10/19, 2.7+0.5/5/14, 2.4+0.7/6/11 | 2.3+0.6/5/10, 2.2+0.5/3/10, 2.1+0.6/4/10 |
+| `small` | Spark | Celeborn | 12.5/36/28, 11.9/23/20, 11.8/19/18 | 11.2/17/16, 10.9/12/15, 11.0/17/17 |
+| `small` | Spark | Built-in | 3.0/0/18, 2.7/0/14, 2.4/0/12 | 2.2/0/11, 2.0/0/12, 1.8/0/11 |
+
+- With `worker.commitFiles.fsync=true`, Celeborn takes 7.0 s on `large` and Faro 5.7 s with its flush. So the disk, not the
+  design, made Faro look 2.7 times slower than Celeborn's default.
+- Faro's flush took 3.7 to 5.3 s for 10 GB here. The other systems' deletions and other work shared the disk.
+- Both systems' CPU time was still falling in some series, most visibly `tiny` through Spark, which had three warm-up runs.
+
+## Rolling restart on reserved cores
+
+| Order | Run | Faro commit | Added p99, maximum | Noise, p99 | Duration | Busy cores, stolen cores |
+|---|---|---|---|---|---|---|
+| 1 | Celeborn, seed 1 | | 11.7 s, 22.0 s | 0.14 s | 174 s | 9.0, 0.8 |
+| 2 | Faro, seed 1 | `a690b9f` | 0.08 s, 0.08 s | 0.07 s | 26 s | 3.4, 0.2 |
+| 3 | Celeborn, seed 2 | | 11.1 s, 11.2 s | 0.20 s | 120 s | 6.4, 0.3 |
+| 4 | Faro, seed 2 | `a690b9f` | 0.03 s, 0.03 s | 0.05 s | 20 s | 4.9, 0.1 |
+| 5 | Celeborn, seed 3, 22 cores | | 11.2 s, 11.2 s | 0.13 s | 127 s | 7.4, 0.5 |
+| 6 | Faro, seed 3, 22 cores | `be714f7` | 0.04 s, 0.04 s | 0.05 s | 20 s | 4.3, 0.1 |
+
+- A first Celeborn run at 2 jobs/s was aborted. The hypervisor stole 6 to 11 of the 24 cores, workers took 13 to 18 s to
+  start, and 733 task threads had piled up in the one Spark JVM, which used 8 cores. All runs above use half of that load,
+  and the short timeouts that helped Celeborn before.
+- Celeborn's median delay was 5.1 s in the first run and 0.2 s in the second. Its workers took 8.7 and 6.0 s to restart. The
+  logs show failed pushes to stopped workers; the cause of the 11 s delays was not isolated. Their constancy suggests two of the
+  5 s timeouts, so further tuning may lower them.
+
+## Earlier throughput, on an overloaded machine
+
+Faro at `24da757`. Each entry is seconds/server CPU-s/client CPU-s @load average. Faro's
 seconds include its final flush.
 
 | Shape | Client | System | Warm-up runs | Measured runs |
@@ -42,10 +89,9 @@ seconds include its final flush.
 - Celeborn's `tiny` figures are about twice those of an earlier run with another load generator on an idle machine
   (2.8 s, 25 CPU-s/GB). Faro's are about 1.5 times its own idle figures. The cause of the difference was not isolated.
 - Wrong guess: that Faro would lead on `large` with the flush included. Writing 10 GB to one disk adds about 5 s to a
-  2.7 s job, whereas Celeborn leaves its data in the page cache. `worker.commitFiles.fsync=true` would make the two
-  comparable, and was not run.
+  2.7 s job, whereas Celeborn leaves its data in the page cache.
 
-## Rolling restart
+## Earlier rolling restarts, on an overloaded machine
 
 | Run | Faro commit | Result |
 |---|---|---|
@@ -61,5 +107,4 @@ seconds include its final flush.
 The plan was three runs each on an unsaturated machine, and that was not achieved. Besides other work, Celeborn's 20
 workers used about 7 cores and Faro's 20 servers 1 to 4 in spot samples. The 312 s is a stall and its backlog, not a
 typical delay, and the 26 s includes CPU starvation. The 5.8 s that the documentation cites is one earlier run of tuned
-Celeborn with 20 workers and 600 other Spark jobs at light load. Repeat this comparison on separate machines before
-quoting a ratio.
+Celeborn with 20 workers and 600 other Spark jobs at light load.
