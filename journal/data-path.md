@@ -36,6 +36,11 @@ the cause was not found.** The disk limits that rate: two copies are 89 to 110% 
 were left alone. An untested guess is the pause between runs, which differs between the two versions of the scenario and
 lets the host drain its write cache. The first three changes below gave 1.21, 1.04 and 1.11 against 1.28, 1.15 and 0.99.
 
+Release 0.1.0 (`64e59f7`) against `527a760`, alternately, `large`: 1.35, 1.05 and 1.04 GB/s against 1.11, 1.01 and 0.96, so
+again slower in each pair. Server CPU-s/GB were 4.79, 4.75 and 4.75 against 4.47, 4.39 and 4.17; the client's 3.71, 3.63 and
+3.43 against 3.15, 3.21 and 3.12. Both commits slowed from run to run, and the newer one always ran second, so a disk that
+slows under sustained writes may explain part of the gap. The opposite order was not run.
+
 ## Changes
 
 | Change | Own gain |

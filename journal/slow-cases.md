@@ -42,6 +42,11 @@ alternated, three executions each. Each entry is one run after a warm-up.
 Server CPU for each byte grew in all three. The causes were not profiled. The large cases had one warm-up run and the small
 ones 6 to 10, so JIT compilation is one candidate; the idle cost of 10 times the connections is another.
 
+Later, at `527a760`, the servers were profiled with 200,000 partitions: socket writes 23%, `epoll_wait` 12%, socket reads 9%,
+copies of blocks 9%, JIT 6%, and the search under 2%. So the cost is one request for each partition; that does not explain why
+it exceeds the cost with 20,000. A profile with 3,000 applications failed: in the later runs, the one load process ran out of
+file descriptors, with a connection from each application to each server.
+
 | `large-buffer` | Write, s | Dirty, GB | Stop, s | Recovery after the stop, s | After SIGKILL, s | Read, s |
 |---|---|---|---|---|---|---|
 | 10 GiB, 3.2 GB | 10.5, 3.0, 3.0 | 2.93 | 1.38, 1.42, 1.50 | 0.89, 0.75, 0.74 | 0.81, 0.70, 0.75 | 3.7, 3.5, 3.2 |
