@@ -11,7 +11,10 @@ public interface EventLoop extends Executor {
   /** Runs {@code task} on this loop after {@code delay}. */
   Timer schedule(Duration delay, Runnable task);
 
-  /** Runs {@code task} on this loop repeatedly, with {@code interval} before each run. */
+  /**
+   * Runs {@code task} on this loop repeatedly, with {@code interval} before each run. A run that
+   * throws is reported, and the later runs still happen.
+   */
   Timer scheduleRepeating(Duration interval, Runnable task);
 
   /** A scheduled task. */

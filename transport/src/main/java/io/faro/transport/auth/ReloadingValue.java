@@ -1,5 +1,6 @@
 package io.faro.transport.auth;
 
+import io.faro.core.runtime.Futures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -29,6 +30,7 @@ public final class ReloadingValue<T> implements Supplier<T> {
   private volatile long lastCheckNanos = System.nanoTime();
   private volatile List<ByteBuffer> contents;
   private volatile T value;
+  private volatile String lastProblem = "";
 
   /** Loads the value, and throws what {@code loader} throws. */
   public ReloadingValue(List<Path> files, Supplier<T> loader) {
@@ -56,12 +58,18 @@ public final class ReloadingValue<T> implements Supplier<T> {
     try {
       List<ByteBuffer> currentContents = readContents(files);
       if (!currentContents.equals(contents)) {
-        contents = currentContents;
         value = loader.get();
+        // Only after the load, so that a transient failure to open the files is retried.
+        contents = currentContents;
         LOG.info("Reloaded {}", files);
       }
+      lastProblem = "";
     } catch (RuntimeException e) {
-      LOG.warn("Keeping the previous content of {}: {}", files, e.getMessage());
+      String problem = Futures.describeFailure(e);
+      if (!problem.equals(lastProblem)) {
+        LOG.warn("Keeping the previous content of {}: {}", files, problem);
+      }
+      lastProblem = problem;
     } finally {
       lastCheckNanos = System.nanoTime();
       checking.set(false);

@@ -1,9 +1,12 @@
 package io.faro.transport.net;
 
 import io.faro.core.Address;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -20,6 +23,8 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -31,7 +36,8 @@ public final class NettyNetwork implements Network {
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 16_384;
   private static final long SPARE_PAYLOAD_BYTES = 64 << 20;
-  private static final long TRIM_INTERVAL_SECONDS = 10;
+  private static final Duration TRIM_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration TLS_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
   private final Tls tls;
   private final EventLoopGroup group;
@@ -50,10 +56,10 @@ public final class NettyNetwork implements Network {
             threadCount,
             new DefaultThreadFactory("faro-io", true),
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-    group.scheduleWithFixedDelay(
-        allocator::trim, TRIM_INTERVAL_SECONDS, TRIM_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    EventLoop timerLoop = new NettyLoop(group.next());
+    timerLoop.scheduleRepeating(TRIM_INTERVAL, allocator::trim);
     if (tls.isEnabled()) {
-      group.scheduleWithFixedDelay(tls::refresh, 1, 1, TimeUnit.SECONDS);
+      timerLoop.scheduleRepeating(TLS_REFRESH_INTERVAL, tls::refresh);
     }
   }
 
@@ -62,13 +68,23 @@ public final class NettyNetwork implements Network {
     if (group.isShuttingDown()) {
       return;
     }
-    Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    Channel channel;
+    try {
+      channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    } catch (ChannelException e) {
+      failConnection(address, handlerFactory, Objects.requireNonNullElse(e.getCause(), e));
+      return;
+    }
     channel.config().setAllocator(allocator);
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     group
         .register(channel)
         .addListener(
             registration -> {
+              if (!registration.isSuccess()) {
+                failConnection(address, handlerFactory, registration.cause());
+                return;
+              }
               NettyStream stream = new NettyStream(channel, address::toString);
               tls.addClientHandler(channel, address);
               stream.attach(handlerFactory, !tls.isEnabled());
@@ -76,23 +92,33 @@ public final class NettyNetwork implements Network {
             });
   }
 
+  /** Reports a local failure, such as the limit of open files, like a refused connection. */
+  private void failConnection(
+      Address address, Function<ByteStream, StreamHandler> handlerFactory, Throwable cause) {
+    EventLoop loop = new NettyLoop(group.next());
+    String reason = "cannot create a socket: " + Futures.describeFailure(cause);
+    loop.execute(() -> handlerFactory.apply(new FailedStream(loop, address)).onClosed(reason));
+  }
+
   private static void resolveAndConnect(Address address, Channel channel, NettyStream stream) {
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
-    stream.execute(
-        () -> {
-          if (socketAddress.isUnresolved()) {
-            stream.fail(new UnknownHostException("unknown host " + address.host()));
-            return;
-          }
-          channel
-              .connect(socketAddress)
-              .addListener(
-                  connection -> {
-                    if (!connection.isSuccess()) {
-                      stream.fail(connection.cause());
-                    }
-                  });
-        });
+    stream
+        .getLoop()
+        .execute(
+            () -> {
+              if (socketAddress.isUnresolved()) {
+                stream.fail(new UnknownHostException("unknown host " + address.host()));
+                return;
+              }
+              channel
+                  .connect(socketAddress)
+                  .addListener(
+                      connection -> {
+                        if (!connection.isSuccess()) {
+                          stream.fail(connection.cause());
+                        }
+                      });
+            });
   }
 
   @Override

@@ -1,27 +1,25 @@
 package io.faro.transport.net;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.faro.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Adapts a Netty channel to {@link ByteStream} and {@link StreamHandler}. */
-final class NettyStream implements ByteStream, EventLoop {
+final class NettyStream implements ByteStream {
   private final Channel channel;
+  private final EventLoop loop;
   private final Supplier<String> remoteAddress;
   private String closeReason = "the peer closed the connection";
 
+  /** {@code channel} must be registered. */
   NettyStream(Channel channel, Supplier<String> remoteAddress) {
     this.channel = channel;
+    this.loop = new NettyLoop(channel.eventLoop());
     this.remoteAddress = remoteAddress;
   }
 
@@ -31,7 +29,7 @@ final class NettyStream implements ByteStream, EventLoop {
     if (directReads) {
       channel.config().setRecvByteBufAllocator(new DirectReadAllocator(channel, handler));
     }
-    channel.closeFuture().addListener(future -> execute(() -> handler.onClosed(closeReason)));
+    channel.closeFuture().addListener(future -> loop.execute(() -> handler.onClosed(closeReason)));
     channel
         .pipeline()
         .addLast(
@@ -61,7 +59,7 @@ final class NettyStream implements ByteStream, EventLoop {
 
   @Override
   public EventLoop getLoop() {
-    return this;
+    return loop;
   }
 
   @Override
@@ -82,35 +80,5 @@ final class NettyStream implements ByteStream, EventLoop {
   @Override
   public void close() {
     channel.close();
-  }
-
-  @Override
-  public void execute(Runnable task) {
-    try {
-      channel.eventLoop().execute(task);
-    } catch (RejectedExecutionException e) {
-      // The network is closed, and EventLoop drops later tasks.
-    }
-  }
-
-  @Override
-  public Timer schedule(Duration delay, Runnable task) {
-    return toTimer(() -> channel.eventLoop().schedule(task, delay.toNanos(), NANOSECONDS));
-  }
-
-  @Override
-  public Timer scheduleRepeating(Duration interval, Runnable task) {
-    long nanos = interval.toNanos();
-    return toTimer(
-        () -> channel.eventLoop().scheduleWithFixedDelay(task, nanos, nanos, NANOSECONDS));
-  }
-
-  private static Timer toTimer(Supplier<Future<?>> scheduler) {
-    try {
-      Future<?> future = scheduler.get();
-      return () -> future.cancel(false);
-    } catch (RejectedExecutionException e) {
-      return () -> {};
-    }
   }
 }
