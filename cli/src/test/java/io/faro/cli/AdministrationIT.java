@@ -54,8 +54,7 @@ class AdministrationIT {
           .assertFailure(4, "[server-1] to restart");
 
       // A drained server has nothing to lose.
-      server.hold();
-      server.kill();
+      server.killAndHold();
       server.release();
       runAdmin(cluster, "maintenance release server-1 --after-restart").assertSuccess();
 
@@ -94,8 +93,7 @@ class AdministrationIT {
     assertThat(cluster.getNode("server-1").getStartCount()).as("start count").isEqualTo(1);
 
     // Only the added server remains, so the decommissions must have copied every block to it.
-    cluster.getNode("server-3").hold();
-    cluster.getNode("server-3").kill();
+    cluster.getNode("server-3").killAndHold();
     application.verifyShuffle(unread);
   }
 

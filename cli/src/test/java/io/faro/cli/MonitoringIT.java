@@ -108,8 +108,7 @@ class MonitoringIT {
         for (String query : JSON.readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr")) {
           awaitSeries(address, query.replace("$__rate_interval", "1m"));
         }
-        server.hold();
-        server.kill();
+        server.killAndHold();
         awaitSeries(address, "ALERTS{alertname='FaroServerDead'}");
       } finally {
         prometheus.destroyForcibly().waitFor();

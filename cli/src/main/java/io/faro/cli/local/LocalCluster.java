@@ -115,6 +115,19 @@ public final class LocalCluster implements AutoCloseable {
     return List.copyOf(coordinators);
   }
 
+  /** Returns the leading coordinator, after waiting for an election if necessary. */
+  public LocalNode getLeader() {
+    List<String> addresses =
+        getAdminClient().getStatus().getCoordinatorsList().stream()
+            .filter(status -> status.getState() == COORDINATOR_STATE_LEADER)
+            .map(CoordinatorStatus::getAddress)
+            .toList();
+    return coordinators.stream()
+        .filter(node -> addresses.contains(node.getAddress().toString()))
+        .findFirst()
+        .orElseThrow();
+  }
+
   /** Returns the node named {@code name}, as in {@link ServerStatus#getName}. */
   public LocalNode getNode(String name) {
     return getNodes().stream()

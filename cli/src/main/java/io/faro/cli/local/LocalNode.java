@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.supervisor.Supervisor;
 import io.faro.core.Address;
+import io.faro.core.LocalFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -83,6 +85,20 @@ public final class LocalNode {
   /** Sends SIGKILL to the current process, if there is one, and waits for its exit. */
   public void kill() {
     supervisor.findProcess().ifPresent(process -> process.destroyForcibly().onExit().join());
+  }
+
+  /** Sends SIGKILL, and keeps the node down until {@link #release}. */
+  public void killAndHold() {
+    hold();
+    kill();
+  }
+
+  /** Empties the data directories of a node that is down. */
+  public void eraseDataDirectories() throws IOException {
+    for (Path dataDirectory : getDataDirectories()) {
+      LocalFiles.deleteRecursively(dataDirectory);
+      Files.createDirectory(dataDirectory);
+    }
   }
 
   /** Sends SIGTERM to the current process, if there is one, and waits for its planned stop. */

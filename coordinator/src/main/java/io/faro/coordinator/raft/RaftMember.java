@@ -121,6 +121,14 @@ final class RaftMember implements AutoCloseable {
         && getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
   }
 
+  /**
+   * Returns whether this is a candidate that has requested no vote since the last call. If Ratis
+   * cannot save its own vote, it ends the election and stays a candidate without starting another.
+   */
+  boolean pollIdleCandidate() {
+    return !rpc.pollVoteRequest() && getInfo().isCandidate();
+  }
+
   Optional<RaftPeer> findLeader() {
     return Optional.ofNullable(getInfo().getLeaderId())
         .map(leaderId -> division.getRaftConf().getPeer(leaderId));

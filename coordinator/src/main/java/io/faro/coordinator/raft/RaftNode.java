@@ -49,10 +49,6 @@ import org.slf4j.LoggerFactory;
 public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
-  /** Ratis closes a removed member. This many polls tell that apart from a failure. */
-  private static final int POLLS_AFTER_CLOSE = 30;
-
   private static final int POLLS_PER_WARNING = 100;
   private static final int RECEIVER_THREAD_COUNT = 4;
 
@@ -74,11 +70,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final Executor receiverExecutor;
   private final PeerMonitor monitor;
   private final GroupManager groupManager;
+  private final RaftFailureDetector failureDetector = new RaftFailureDetector();
   private volatile @Nullable RaftMember member;
   private volatile List<String> silentAddresses = List.of();
   private boolean initialStateStored;
   private boolean closed;
-  private int closedPollCount;
   private long pollCount;
 
   /** Locks the data directory. {@code client} must have the cluster credential. */
@@ -271,12 +267,13 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     monitor.poll(addresses);
     if (leader.filter(PeerState::getRequesterRemoved).isPresent()) {
       listener.onRemoved();
-    } else if (!current.getInfo().isAlive()) {
-      if (++closedPollCount == POLLS_AFTER_CLOSE) {
-        listener.onFailed(
-            new IOException("the Raft server has stopped; see its earlier log messages"));
-      }
-    } else if (!current.getGate().isCaughtUp()) {
+      return;
+    }
+    failureDetector.pollFailure(current).ifPresent(listener::onFailed);
+    if (!current.getInfo().isAlive()) {
+      return;
+    }
+    if (!current.getGate().isCaughtUp()) {
       advanceGate(
           current,
           leader

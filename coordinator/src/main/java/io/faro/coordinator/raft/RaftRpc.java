@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -57,6 +58,7 @@ final class RaftRpc implements RaftServerRpc {
   private final Sender sender;
   private final Map<RaftPeerId, String> addressesById = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerInfo> followersById = new ConcurrentHashMap<>();
+  private final AtomicBoolean requestedVote = new AtomicBoolean();
 
   RaftRpc(PeerIdentity identity, VoteGate gate, Sender sender) {
     this.identity = identity;
@@ -67,6 +69,11 @@ final class RaftRpc implements RaftServerRpc {
   /** Called when this leader starts to replicate to {@code follower}. */
   void trackFollower(FollowerInfo follower) {
     followersById.put(follower.getId(), follower);
+  }
+
+  /** Returns whether Ratis has tried to request a vote since the last call. */
+  boolean pollVoteRequest() {
+    return requestedVote.getAndSet(false);
   }
 
   /** Passes a received request to {@code server}, and returns its reply. */
@@ -96,6 +103,7 @@ final class RaftRpc implements RaftServerRpc {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    requestedVote.set(true);
     checkGate(acceptsCandidate(request));
     return sendRequest(
         PeerMethods.REQUEST_VOTE,

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -25,6 +26,7 @@ import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Applies the Raft log to a {@link ClusterState}, and keeps snapshots of it. */
 final class RaftStateMachine extends BaseStateMachine {
@@ -33,6 +35,7 @@ final class RaftStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private ClusterState state = new ClusterState();
+  private volatile @Nullable Throwable logFailure;
 
   synchronized StateSnapshot getSnapshot() {
     return state.toSnapshot();
@@ -40,6 +43,11 @@ final class RaftStateMachine extends BaseStateMachine {
 
   synchronized boolean hasCluster() {
     return state.hasCluster();
+  }
+
+  /** Returns why a write of the log failed. Ratis then fails every later write, but stays alive. */
+  Optional<Throwable> findLogFailure() {
+    return Optional.ofNullable(logFailure);
   }
 
   static ChangeBatch parseBatch(LogEntryProto entry) throws InvalidProtocolBufferException {
@@ -75,6 +83,11 @@ final class RaftStateMachine extends BaseStateMachine {
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException("Raft log entry " + entry.getIndex() + " is malformed", e);
     }
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    logFailure = cause;
   }
 
   /** Ratis calls this on the thread that applies entries, so the state matches the position. */

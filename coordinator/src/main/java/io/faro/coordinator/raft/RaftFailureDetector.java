@@ -1,0 +1,37 @@
+package io.faro.coordinator.raft;
+
+import java.io.IOException;
+import java.util.Optional;
+
+/**
+ * Detects the states that Ratis never leaves, so that the process can exit and be restarted. One
+ * failed write causes them, as on a full disk or at the limit of open files. It counts the polls of
+ * {@link RaftNode} instead of time, so a pause of the process is not a failure.
+ */
+final class RaftFailureDetector {
+  /** Ratis closes a removed member. This many polls tell that apart from a failure. */
+  private static final int POLLS_AFTER_CLOSE = 30;
+
+  /** About 10 s. A running election requests votes again after at most 1.4 s. */
+  private static final int MAX_IDLE_CANDIDATE_POLLS = 100;
+
+  private int closedPollCount;
+  private int idleCandidatePollCount;
+
+  Optional<IOException> pollFailure(RaftMember member) {
+    closedPollCount += member.getInfo().isAlive() ? 0 : 1;
+    idleCandidatePollCount = member.pollIdleCandidate() ? idleCandidatePollCount + 1 : 0;
+    if (closedPollCount >= POLLS_AFTER_CLOSE) {
+      return Optional.of(
+          new IOException("the Raft server has stopped; see its earlier log messages"));
+    }
+    if (idleCandidatePollCount >= MAX_IDLE_CANDIDATE_POLLS) {
+      return Optional.of(
+          new IOException("the Raft election has stopped; see its earlier log messages"));
+    }
+    return member
+        .getStateMachine()
+        .findLogFailure()
+        .map(cause -> new IOException("cannot write the Raft log", cause));
+  }
+}
