@@ -304,21 +304,16 @@ public final class LeasedApplication implements Application {
 
   private <R> void runOnCompletion(
       CompletableFuture<R> call, BiConsumer<R, @Nullable Throwable> callback) {
-    call.whenComplete(
-        (response, failure) ->
-            context
-                .loop()
-                .execute(
-                    () -> {
-                      long requestCount = coordinators.getRequestCount();
-                      context
-                          .metrics()
-                          .add(
-                              ClientMetrics.Counter.COORDINATOR_REQUESTS,
-                              requestCount - countedRequests);
-                      countedRequests = requestCount;
-                      callback.accept(response, failure);
-                    }));
+    context.runOnCompletion(
+        call,
+        (response, failure) -> {
+          long requestCount = coordinators.getRequestCount();
+          context
+              .metrics()
+              .add(ClientMetrics.Counter.COORDINATOR_REQUESTS, requestCount - countedRequests);
+          countedRequests = requestCount;
+          callback.accept(response, failure);
+        });
   }
 
   private void applyLease(RenewLeaseResponse lease) {

@@ -6,6 +6,9 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.net.Network;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of one client share. */
 public record ClientContext(
@@ -34,5 +37,14 @@ public record ClientContext(
 
   public boolean hasElapsed(long startNanos, Duration duration) {
     return getNanos() - startNanos >= duration.toNanos();
+  }
+
+  /**
+   * Runs {@code callback} in a later task of the loop when {@code future} completes. Unlike with
+   * {@code whenCompleteAsync}, the loop reports what the callback throws.
+   */
+  public <T> void runOnCompletion(
+      CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> callback) {
+    future.whenComplete((result, failure) -> loop.execute(() -> callback.accept(result, failure)));
   }
 }

@@ -161,24 +161,19 @@ public final class ServerLink {
     Notification.Listener listener =
         Methods.PHASE_CHANGED.newListener(
             notice -> context.loop().execute(() -> onPhaseNotice(probeGeneration, notice)));
-    rpcClient
-        .connect(member.address(), listener)
-        .whenComplete(
-            (opened, failure) ->
-                context
-                    .loop()
-                    .execute(
-                        () -> {
-                          if (probeGeneration != generation) {
-                            if (opened != null) {
-                              opened.close();
-                            }
-                          } else if (failure != null) {
-                            failProbe(RpcException.from(failure));
-                          } else {
-                            onConnected(opened);
-                          }
-                        }));
+    context.runOnCompletion(
+        rpcClient.connect(member.address(), listener),
+        (opened, failure) -> {
+          if (probeGeneration != generation) {
+            if (opened != null) {
+              opened.close();
+            }
+          } else if (failure != null) {
+            failProbe(RpcException.from(failure));
+          } else {
+            onConnected(opened);
+          }
+        });
   }
 
   /** Stops pushes to this server until a probe finds it serving. Reads continue. */
@@ -224,23 +219,19 @@ public final class ServerLink {
       return;
     }
     pendingCallCount++;
-    connection
-        .call(method, request, payload, context.settings().requestTimeout())
-        .thenApply(decoder)
-        .whenComplete(
-            (result, failure) ->
-                context
-                    .loop()
-                    .execute(
-                        () -> {
-                          pendingCallCount--;
-                          if (failure == null) {
-                            lastResponseNanos = context.getNanos();
-                            onSuccess.accept(result);
-                          } else {
-                            onFailure.accept(RpcException.from(failure));
-                          }
-                        }));
+    context.runOnCompletion(
+        connection
+            .call(method, request, payload, context.settings().requestTimeout())
+            .thenApply(decoder),
+        (result, failure) -> {
+          pendingCallCount--;
+          if (failure == null) {
+            lastResponseNanos = context.getNanos();
+            onSuccess.accept(result);
+          } else {
+            onFailure.accept(RpcException.from(failure));
+          }
+        });
   }
 
   /** The decoder of a reply that has no payload. */
