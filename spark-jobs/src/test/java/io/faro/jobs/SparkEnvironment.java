@@ -5,7 +5,6 @@ import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
-import io.faro.core.LocalFiles;
 import io.faro.testing.harness.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,8 +57,7 @@ final class SparkEnvironment implements AutoCloseable {
 
   /** Sends SIGKILL to a server, which stays down until {@link #restartServers}. */
   void killServer(int index) {
-    cluster.getServers().get(index).hold();
-    cluster.getServers().get(index).kill();
+    cluster.getServers().get(index).killAndHold();
   }
 
   void restartServers() throws IOException, InterruptedException {
@@ -69,12 +67,9 @@ final class SparkEnvironment implements AutoCloseable {
 
   /** Kills every server and restarts it with empty disks. */
   void eraseServers() throws IOException, InterruptedException {
-    for (int index = 0; index < cluster.getServers().size(); index++) {
-      killServer(index);
-      for (Path dataDirectory : cluster.getServers().get(index).getDataDirectories()) {
-        LocalFiles.deleteRecursively(dataDirectory);
-        Files.createDirectory(dataDirectory);
-      }
+    for (LocalNode server : cluster.getServers()) {
+      server.killAndHold();
+      server.eraseDataDirectories();
     }
     restartServers();
   }

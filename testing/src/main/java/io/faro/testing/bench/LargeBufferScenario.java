@@ -9,9 +9,6 @@ import io.faro.testing.harness.ProcessMemory;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobSpec;
 import io.faro.testing.load.ShuffleJob;
-import io.faro.transport.Methods;
-import io.faro.transport.proto.Empty;
-import io.faro.transport.proto.ServerLoad;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +67,7 @@ public final class LargeBufferScenario extends Scenario {
           ProcessMemory.readPeakResidentBytes(server.getPid().orElseThrow()) / 1e9);
 
       server.hold();
-      double dirtyGigabytes = getLoad(cluster, server).getDirtyBytes() / 1e9;
+      double dirtyGigabytes = cluster.getLoad(server).getDirtyBytes() / 1e9;
       startNanos = System.nanoTime();
       server.terminate();
       double stopSeconds = (System.nanoTime() - startNanos) / 1e9;
@@ -100,11 +97,5 @@ public final class LargeBufferScenario extends Scenario {
             spec.serverOption(1, "data-dirs", peerDataDirectory.toAbsolutePath().toString());
           }
         });
-  }
-
-  private static ServerLoad getLoad(BenchCluster cluster, LocalNode server) {
-    return cluster
-        .getAdminClient()
-        .callNode(server.getAddress(), Methods.GET_LOAD, Empty.getDefaultInstance());
   }
 }

@@ -21,66 +21,39 @@ import picocli.CommandLine.Option;
         "Times Spark SQL queries with adaptive map-range reads, local reads and very large rows.")
 public final class QueryScenario extends Scenario {
   private static final int TASK_SLOT_COUNT = 16;
-  private static final long ROW_COUNT = 40_000_000;
 
   /** The final plan of the last statement of {@code script} must contain {@code planFragment}. */
   private record Case(String name, String planFragment, long expectedValue, String script) {}
-
-  private static final List<Case> CASES =
-      List.of(
-          new Case(
-              "map_range",
-              "skew=true",
-              ROW_COUNT * (ROW_COUNT - 1) / 2,
-              """
-              SET spark.sql.autoBroadcastJoinThreshold=-1;
-              SET spark.sql.adaptive.advisoryPartitionSizeInBytes=2m;
-              SET spark.sql.adaptive.skewJoin.skewedPartitionThresholdInBytes=2m;
-              SELECT sum(amount)
-              FROM (SELECT id %% 2 * (id %% 100000) AS key, id AS amount FROM range(0, %d, 1, 200))
-              JOIN (SELECT id AS key FROM range(0, 100000, 1, 4)) USING (key)"""
-                  .formatted(ROW_COUNT)),
-          new Case(
-              "local_read",
-              "AQEShuffleRead local",
-              ROW_COUNT * (ROW_COUNT - 1) / 2,
-              """
-              SET spark.sql.shuffle.partitions=2000;
-              SET spark.sql.autoBroadcastJoinThreshold=-1;
-              SET spark.sql.adaptive.autoBroadcastJoinThreshold=10m;
-              SET spark.sql.adaptive.localShuffleReader.enabled=true;
-              SELECT sum(amount)
-              FROM (SELECT id %% 100000 AS key, id AS amount FROM range(0, %d, 1, 200))
-              JOIN (SELECT id AS key FROM range(0, 100000, 1, 4)) USING (key)"""
-                  .formatted(ROW_COUNT)),
-          // Encryption makes the 128 MB rows incompressible, and adds 28 bytes to each.
-          new Case(
-              "large_rows",
-              "Exchange hashpartitioning",
-              8 * (36 * 3_555_555L + 28),
-              """
-              SELECT sum(octet_length(value))
-              FROM (SELECT /*+ REPARTITION(8, id) */ * FROM (
-                SELECT id, aes_encrypt(repeat(uuid(), 3555555), '0123456789abcdef') AS value
-                FROM range(0, 8, 1, 4)))"""));
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "2g");
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
   @Mixin private SparkOptions sparkOptions = new SparkOptions();
 
-  @Option(names = "--runs", description = "Measured runs of each query, after two warm-up runs.")
+  @Option(names = "--runs", description = "Measured runs of each query.")
   private int runCount = 3;
+
+  @Option(names = "--warm-up-runs", description = "Earlier runs of each query.")
+  private int warmUpRunCount = 2;
+
+  @Option(names = "--scale", description = "1 is joins of 40 million rows, and rows of 128 MB.")
+  private double scale = 1;
 
   @Override
   protected void runScenario(Report report) throws Exception {
+    if (runCount < 1 || warmUpRunCount < 0 || !(scale >= 0.01 && scale <= 10)) {
+      throw newUsageException(
+          "--runs must be positive, --warm-up-runs at least 0, and --scale from 0.01 to 10");
+    }
+    report.put("scale", scale);
     report.put("spark_shuffle", sparkOptions.getShuffleName());
     try (ShuffleService service = serviceOptions.openService(clusterOptions);
         SparkEngine engine =
             sparkOptions.openEngine(
                 service.getClientProperties(), TASK_SLOT_COUNT, service.createScratchDirectory())) {
-      for (Case queryCase : CASES) {
-        measureQuery(engine, queryCase, report);
-        measureQuery(engine, queryCase, report);
+      for (Case queryCase : createCases()) {
+        for (int index = 0; index < warmUpRunCount; index++) {
+          measureQuery(engine, queryCase, report);
+        }
         Duration startCpu = engine.getCpuTime();
         List<Number> runSeconds = new ArrayList<>();
         for (int index = 0; index < runCount; index++) {
@@ -92,6 +65,51 @@ public final class QueryScenario extends Scenario {
             engine.getCpuTime().minus(startCpu).toMillis() / 1000.0 / runCount);
       }
     }
+  }
+
+  private List<Case> createCases() {
+    long rowCount = (long) (scale * 40_000_000);
+    long idSum = rowCount * (rowCount - 1) / 2;
+    int mapCount = (int) Math.max(8, scale * 200);
+    long advisoryBytes = (long) (scale * (2 << 20));
+    long uuidsPerRow = (long) (scale * 3_555_555);
+    return List.of(
+        new Case(
+            "map_range",
+            "skew=true",
+            idSum,
+            """
+            SET spark.sql.autoBroadcastJoinThreshold=-1;
+            SET spark.sql.adaptive.advisoryPartitionSizeInBytes=%1$d;
+            SET spark.sql.adaptive.skewJoin.skewedPartitionThresholdInBytes=%1$d;
+            SELECT sum(amount)
+            FROM (SELECT id %% 2 * (id %% 100000) AS key, id AS amount FROM range(0, %2$d, 1, %3$d))
+            JOIN (SELECT id AS key FROM range(0, 100000, 1, 4)) USING (key)"""
+                .formatted(advisoryBytes, rowCount, mapCount)),
+        new Case(
+            "local_read",
+            "AQEShuffleRead local",
+            idSum,
+            """
+            SET spark.sql.shuffle.partitions=2000;
+            SET spark.sql.autoBroadcastJoinThreshold=-1;
+            SET spark.sql.adaptive.autoBroadcastJoinThreshold=10m;
+            SET spark.sql.adaptive.localShuffleReader.enabled=true;
+            SELECT sum(amount)
+            FROM (SELECT id %% 100000 AS key, id AS amount FROM range(0, %d, 1, %d))
+            JOIN (SELECT id AS key FROM range(0, 100000, 1, 4)) USING (key)"""
+                .formatted(rowCount, mapCount)),
+        // Encryption makes the rows incompressible, and adds 28 bytes to each. A UUID has 36.
+        new Case(
+            "large_rows",
+            "Exchange hashpartitioning",
+            8 * (36 * uuidsPerRow + 28),
+            """
+            SELECT sum(octet_length(value))
+            FROM (SELECT /*+ REPARTITION(8, id) */ * FROM (
+              SELECT id, aes_encrypt(repeat(uuid(), %d), '0123456789abcdef') AS value
+              FROM range(0, 8, 1, 4)))"""
+                .formatted(uuidsPerRow)));
   }
 
   private static double measureQuery(SparkEngine engine, Case queryCase, Report report) {

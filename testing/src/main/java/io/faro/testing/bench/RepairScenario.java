@@ -10,7 +10,10 @@ import io.faro.testing.load.ShuffleJob;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -24,6 +27,9 @@ import picocli.CommandLine.Option;
     })
 public final class RepairScenario extends Scenario {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** Servers learn of the death and report their work with separate heartbeats, a second apart. */
+  private static final Duration REPORT_DELAY = Duration.ofMillis(2500);
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "256m");
 
@@ -42,7 +48,7 @@ public final class RepairScenario extends Scenario {
           engine.registerJob(JobSpec.ofUniform(seed, taskCount, taskCount, byteCount, 16));
       job.writeMaps().join();
       cluster.callServers(Methods.FLUSH);
-      List<LocalNode> servers = cluster.getLocalCluster().getServers();
+      List<LocalNode> servers = sortByPushedBytes(cluster);
       int lostId = cluster.getServerId(servers.get(0));
       List<ServerStatus> survivors =
           cluster.getStatus().getServersList().stream()
@@ -51,25 +57,42 @@ public final class RepairScenario extends Scenario {
       long startPushedBytes = sumPushedBytes(cluster, survivors);
 
       long killNanos = System.nanoTime();
-      killServer(servers.get(0));
+      servers.get(0).killAndHold();
       Polling.waitUntil("the start of the repair", TIMEOUT, () -> isRepairing(cluster));
       long startNanos = System.nanoTime();
-      Polling.waitUntil("the end of the repair", TIMEOUT, () -> !isRepairing(cluster));
-      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      double seconds = (awaitRepairEnd(cluster) - startNanos) / 1e9;
       double gigabytes = (sumPushedBytes(cluster, survivors) - startPushedBytes) / 1e9;
       report.put("detection_s", (startNanos - killNanos) / 1e9);
       report.put("repair_s", seconds);
       report.put("copied_gb", gigabytes);
       report.put("repair_gb_per_s", gigabytes / seconds);
 
-      killServer(servers.get(1));
+      servers.get(1).killAndHold();
       report.addJobs(List.of(job.measureRead().join()));
     }
   }
 
-  private static void killServer(LocalNode server) {
-    server.hold();
-    server.kill();
+  /** Returns the fullest servers first, because a small shuffle does not use every server. */
+  private static List<LocalNode> sortByPushedBytes(BenchCluster cluster) {
+    return cluster.getLocalCluster().getServers().stream()
+        .sorted(Comparator.comparingLong(server -> -cluster.getLoad(server).getPushedBytes()))
+        .toList();
+  }
+
+  /** Returns the last time at which a server reported under-replicated bytes. */
+  private static long awaitRepairEnd(BenchCluster cluster)
+      throws InterruptedException, TimeoutException {
+    AtomicLong lastReportNanos = new AtomicLong(System.nanoTime());
+    Polling.waitUntil(
+        "the end of the repair",
+        TIMEOUT,
+        () -> {
+          if (isRepairing(cluster)) {
+            lastReportNanos.set(System.nanoTime());
+          }
+          return System.nanoTime() - lastReportNanos.get() > REPORT_DELAY.toNanos();
+        });
+    return lastReportNanos.get();
   }
 
   private static boolean isRepairing(BenchCluster cluster) {

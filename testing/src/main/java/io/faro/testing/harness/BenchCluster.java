@@ -38,9 +38,9 @@ import org.slf4j.LoggerFactory;
 public final class BenchCluster implements ShuffleService {
   private static final Logger LOG = LoggerFactory.getLogger(BenchCluster.class);
 
-  /** It outlasts the flush of a full buffer. */
   private static final Duration EXIT_POLL_INTERVAL = Duration.ofMillis(250);
 
+  /** It outlasts the flush of a full buffer. */
   private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(2);
 
   private final TemporaryDirectory scratchDirectory;
@@ -157,6 +157,10 @@ public final class BenchCluster implements ShuffleService {
    */
   public List<ServerLoad> getServerLoads() {
     return callServers(Methods.GET_LOAD);
+  }
+
+  public ServerLoad getLoad(LocalNode server) {
+    return adminClient.callNode(server.getAddress(), Methods.GET_LOAD, Empty.getDefaultInstance());
   }
 
   @Override

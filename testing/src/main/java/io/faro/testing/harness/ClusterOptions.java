@@ -42,6 +42,12 @@ public final class ClusterOptions {
   private Map<String, String> serverOptions = new LinkedHashMap<>();
 
   @Option(
+      names = "--coordinator-option",
+      paramLabel = "KEY=VALUE",
+      description = "For every coordinator.")
+  private Map<String, String> coordinatorOptions = new LinkedHashMap<>();
+
+  @Option(
       names = "--node-option",
       paramLabel = "KEY=VALUE",
       description = "For every server and coordinator, such as the TLS options.")
@@ -143,6 +149,7 @@ public final class ClusterOptions {
     nodeOptions.forEach(spec::coordinatorOption);
     nodeOptions.forEach(spec::serverOption);
     serverOptions.forEach(spec::serverOption);
+    coordinatorOptions.forEach(spec::coordinatorOption);
     if (versionsDirectory != null) {
       spec.versionsDirectory(versionsDirectory);
     }

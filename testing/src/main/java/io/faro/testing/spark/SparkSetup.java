@@ -1,6 +1,7 @@
 package io.faro.testing.spark;
 
 import io.faro.cli.local.SparkProperties;
+import io.faro.cli.supervisor.JavaCommand;
 import io.faro.core.Hashing;
 import java.io.File;
 import java.io.IOException;
@@ -134,7 +135,7 @@ public final class SparkSetup {
       throw new IOException(jarDirectory + " does not exist; 'mvn package' creates it");
     }
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(JavaCommand.getExecutable());
     OPENED_PACKAGES.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
     command.add("-Djava.io.tmpdir=" + directory);
     command.add("-Dio.netty.tryReflectionSetAccessible=true");

@@ -80,7 +80,7 @@ class CoordinatorGroupIT {
 
   @Test
   void stateSurvivesLossOfTheLeaderAndRestartOfAll() throws Exception {
-    stop(leader);
+    leader.killAndHold();
     registerApplications();
     // The remaining follower has watched this one, so the two form a quorum without the third.
     firstFollower.kill();
@@ -93,7 +93,7 @@ class CoordinatorGroupIT {
     leader.sendSignal("CONT");
     waitForGroup(3);
 
-    cluster.getCoordinators().forEach(CoordinatorGroupIT::stop);
+    cluster.getCoordinators().forEach(LocalNode::killAndHold);
     cluster.getCoordinators().forEach(LocalNode::release);
     waitForGroup(3);
     assertNoApplicationIsLost();
@@ -106,7 +106,7 @@ class CoordinatorGroupIT {
     cluster.getCoordinators().forEach(LocalNode::hold);
     cluster.getCoordinators().forEach(LocalNode::terminate);
     for (LocalNode node : cluster.getCoordinators()) {
-      stop(node);
+      node.killAndHold();
       LocalFiles.deleteRecursively(getDataDirectory(node));
       cluster.getCoordinators().forEach(LocalNode::release);
       waitForGroup(3);
@@ -121,15 +121,15 @@ class CoordinatorGroupIT {
     LocalNode restored = firstFollower;
     LocalNode lagging = secondFollower;
     Path backup = directory.resolve("backup");
-    stop(restored);
+    restored.killAndHold();
     copyDirectory(getDataDirectory(restored), backup);
     restored.release();
     waitForGroup(3);
-    stop(lagging);
+    lagging.killAndHold();
     registerApplications();
 
     // Only the leader now has the last applications, and the other two would be a majority.
-    stop(leader);
+    leader.killAndHold();
     restoreDisk(restored, backup);
     lagging.release();
     for (LocalNode node : List.of(restored, lagging)) {
@@ -153,9 +153,9 @@ class CoordinatorGroupIT {
   void quorumLossNeedsRecoveryWhichRepeatsNoId() throws Exception {
     LocalNode survivor = firstFollower;
     // Stopping the other follower first ensures that the survivor has acknowledged everything.
-    stop(secondFollower);
+    secondFollower.killAndHold();
     registerApplications();
-    stop(survivor);
+    survivor.killAndHold();
     Path backup = directory.resolve("backup");
     copyDirectory(getDataDirectory(survivor), backup);
     survivor.release();
@@ -163,7 +163,7 @@ class CoordinatorGroupIT {
     long lostId = registerApplication();
 
     for (LocalNode node : List.of(leader, secondFollower)) {
-      stop(node);
+      node.killAndHold();
       LocalFiles.deleteRecursively(getDataDirectory(node));
     }
     restoreDisk(survivor, backup);
@@ -173,7 +173,7 @@ class CoordinatorGroupIT {
     waitForRefusal(survivor, "knows no leader");
     assertNoLeaderIsElected();
 
-    stop(survivor);
+    survivor.killAndHold();
     CoordinatorProcess.recover(
         Configuration.parse(
             PropertiesFiles.read(survivor.getConfigurationFile()), CoordinatorOptions.ALL));
@@ -197,7 +197,7 @@ class CoordinatorGroupIT {
     await().atMost(TIMEOUT).until(() -> removed.getPid().isEmpty());
 
     transferLeadership(added);
-    stop(firstFollower);
+    firstFollower.killAndHold();
     registerApplications();
     assertNoApplicationIsLost();
     assertThat(removed.getStartCount()).isEqualTo(1);
@@ -307,13 +307,8 @@ class CoordinatorGroupIT {
         .toList();
   }
 
-  private static void stop(LocalNode node) {
-    node.hold();
-    node.kill();
-  }
-
   private static void restoreDisk(LocalNode node, Path backup) throws IOException {
-    stop(node);
+    node.killAndHold();
     LocalFiles.deleteRecursively(getDataDirectory(node));
     copyDirectory(backup, getDataDirectory(node));
     node.release();

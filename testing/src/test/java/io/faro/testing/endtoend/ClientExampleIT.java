@@ -3,6 +3,7 @@ package io.faro.testing.endtoend;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.cli.supervisor.JavaCommand;
 import io.faro.client.ClientOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,9 +23,9 @@ class ClientExampleIT extends EndToEndTestBase {
     Map<String, String> properties = cluster.getClientProperties();
     Process process =
         new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                JavaCommand.getExecutable(),
                 "-cp",
-                System.getProperty("java.class.path"),
+                JavaCommand.getClassPath(),
                 source.toString(),
                 properties.get(ClientOptions.COORDINATORS.key()),
                 properties.get(ClientOptions.CREDENTIAL_FILE.key()))

@@ -7,14 +7,11 @@ import static org.awaitility.Awaitility.await;
 import io.faro.cli.local.LocalNode;
 import io.faro.client.DataLossException;
 import io.faro.core.Durability;
-import io.faro.core.LocalFiles;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobOutcome;
 import io.faro.testing.load.JobSpec;
 import io.faro.testing.load.ShuffleJob;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +33,7 @@ class ServerLossIT extends EndToEndTestBase {
           .until(
               () -> engine.getRecorder().getServerIds(runningJob.getHandle().getKey()).size() >= 2);
 
-      getServers().get(0).hold();
-      getServers().get(0).kill();
+      getServers().get(0).killAndHold();
 
       assertCorrect(unreadSpec, unreadJob.readPartitions());
       assertCorrect(runningSpec, run);
@@ -84,12 +80,8 @@ class ServerLossIT extends EndToEndTestBase {
 
   private void eraseServers(List<LocalNode> servers) throws IOException, InterruptedException {
     for (LocalNode server : servers) {
-      server.hold();
-      server.kill();
-      for (Path directory : server.getDataDirectories()) {
-        LocalFiles.deleteRecursively(directory);
-        Files.createDirectory(directory);
-      }
+      server.killAndHold();
+      server.eraseDataDirectories();
     }
     releaseServers();
   }
