@@ -79,6 +79,11 @@ spec:
             # A replaced pod has a new IP address, so the JVM must not cache the old one.
             - name: FARO_JAVA_OPTS
               value: {{ printf "-Dsun.net.inetaddr.ttl=2 %s" $values.javaOptions | quote }}
+            {{- if eq $kind "server" }}
+            # Huge pages for the buffer shorten the flush and the exit. See docs/storage.md.
+            - name: GLIBC_TUNABLES
+              value: glibc.malloc.hugetlb=1
+            {{- end }}
           ports:
             - name: rpc
               containerPort: {{ $port }}

@@ -1,0 +1,33 @@
+package io.faro.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class FlushTest extends StoreFixture {
+  @Test
+  void onlyFastDisksWriteMoreThanTwoBackgroundBatches() {
+    assertThat(WriteKind.BACKGROUND.getConcurrency(5 << 20)).isEqualTo(2);
+    assertThat(WriteKind.BACKGROUND.getConcurrency(250_000_000)).isEqualTo(2);
+    assertThat(WriteKind.BACKGROUND.getConcurrency(2_000_000_000)).isEqualTo(4);
+    assertThat(WriteKind.SYNC.getConcurrency(2_000_000_000)).isEqualTo(1);
+  }
+
+  /** The bandwidth estimate grows during the test, and with it the write size, up to 2 MiB. */
+  @Test
+  void runsLargerThanOneWriteSurviveRestart() {
+    bufferBytes = 32 << 20;
+    runBytes = 5 << 20;
+    open();
+    List<Block> expected = new ArrayList<>();
+    for (int attemptId = 0; attemptId < 60; attemptId++) {
+      List<Block> blocks = Block.listOfAttempt(attemptId, 10, 100_003);
+      append(SHUFFLE, blocks);
+      expected.addAll(blocks);
+    }
+    restart();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+}
