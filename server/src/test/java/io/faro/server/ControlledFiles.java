@@ -1,20 +1,21 @@
 package io.faro.server;
 
-import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.ForwardingFileAccess;
 import io.faro.storage.file.LocalFileAccess;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Local files whose segment writes a test can block or fail. */
-final class ControlledFiles implements FileAccess {
-  private final FileAccess files = new LocalFileAccess(false);
+final class ControlledFiles extends ForwardingFileAccess {
   private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
   private volatile boolean failing;
   private volatile boolean failingReads;
+
+  ControlledFiles() {
+    super(new LocalFileAccess(false));
+  }
 
   void blockSegmentWrites() {
     unblocked = new CompletableFuture<>();
@@ -34,14 +35,13 @@ final class ControlledFiles implements FileAccess {
 
   @Override
   public OpenFile open(Path path, Mode mode) throws IOException {
-    OpenFile file = files.open(path, mode);
-    return new OpenFile() {
+    return new ForwardingFile(super.open(path, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
         if (failingReads) {
           throw new IOException("injected read error");
         }
-        file.read(destination, position);
+        super.read(destination, position);
       }
 
       @Override
@@ -52,53 +52,8 @@ final class ControlledFiles implements FileAccess {
         if (failing) {
           throw new IOException("injected write error");
         }
-        file.write(source, position);
-      }
-
-      @Override
-      public void sync() throws IOException {
-        file.sync();
-      }
-
-      @Override
-      public long getSize() throws IOException {
-        return file.getSize();
-      }
-
-      @Override
-      public void close() throws IOException {
-        file.close();
+        super.write(source, position);
       }
     };
-  }
-
-  @Override
-  public List<String> list(Path directory) throws IOException {
-    return files.list(directory);
-  }
-
-  @Override
-  public void rename(Path source, Path target) throws IOException {
-    files.rename(source, target);
-  }
-
-  @Override
-  public void delete(Path file) throws IOException {
-    files.delete(file);
-  }
-
-  @Override
-  public void syncDirectory(Path directory) throws IOException {
-    files.syncDirectory(directory);
-  }
-
-  @Override
-  public Space getSpace(Path directory) throws IOException {
-    return files.getSpace(directory);
-  }
-
-  @Override
-  public Closeable lockDirectory(Path directory) throws IOException {
-    return files.lockDirectory(directory);
   }
 }

@@ -1,6 +1,6 @@
 package io.faro.storage;
 
-import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.ForwardingFileAccess;
 import io.faro.storage.file.LocalFileAccess;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Local files with faults that a test sets for each directory. */
-final class FaultyFileAccess implements FileAccess {
+final class FaultyFileAccess extends ForwardingFileAccess {
   enum Fault {
     NONE,
     FULL,
@@ -31,8 +31,11 @@ final class FaultyFileAccess implements FileAccess {
 
   private record State(Fault fault, CompletableFuture<Void> ended) {}
 
-  private final FileAccess delegate = new LocalFileAccess(true);
   private final Map<Path, State> states = new ConcurrentHashMap<>();
+
+  FaultyFileAccess() {
+    super(new LocalFileAccess(true));
+  }
 
   void setFault(Path directory, Fault fault) {
     State previous = states.put(directory, new State(fault, new CompletableFuture<>()));
@@ -49,13 +52,12 @@ final class FaultyFileAccess implements FileAccess {
   public OpenFile open(Path path, Mode mode) throws IOException {
     Path directory = path.getParent();
     check(directory, mode == Mode.WRITE || mode == Mode.BULK_WRITE);
-    OpenFile file = delegate.open(path, mode);
-    return new OpenFile() {
+    return new ForwardingFile(super.open(path, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
         check(directory, false);
         readBytes.addAndGet(destination.remaining());
-        file.read(destination, position);
+        super.read(destination, position);
       }
 
       @Override
@@ -66,7 +68,7 @@ final class FaultyFileAccess implements FileAccess {
         if (check(directory, true) == Fault.FULL) {
           throw new IOException("No space left on device");
         }
-        file.write(source, position);
+        super.write(source, position);
       }
 
       @Override
@@ -75,35 +77,25 @@ final class FaultyFileAccess implements FileAccess {
         check(directory, true);
         segmentSyncCount.addAndGet(mode == Mode.BULK_WRITE ? 1 : 0);
       }
-
-      @Override
-      public long getSize() throws IOException {
-        return file.getSize();
-      }
-
-      @Override
-      public void close() throws IOException {
-        file.close();
-      }
     };
   }
 
   @Override
   public List<String> list(Path directory) throws IOException {
     check(directory, false);
-    return delegate.list(directory);
+    return super.list(directory);
   }
 
   @Override
   public void rename(Path source, Path target) throws IOException {
     check(source.getParent(), true);
-    delegate.rename(source, target);
+    super.rename(source, target);
   }
 
   @Override
   public void delete(Path file) throws IOException {
     check(file.getParent(), true);
-    delegate.delete(file);
+    super.delete(file);
   }
 
   @Override
@@ -119,7 +111,7 @@ final class FaultyFileAccess implements FileAccess {
   @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     check(directory, false);
-    return delegate.lockDirectory(directory);
+    return super.lockDirectory(directory);
   }
 
   private Fault check(Path directory, boolean writing) throws IOException {

@@ -1,91 +1,43 @@
 package io.faro.testing.harness;
 
 import io.faro.storage.file.FileAccess;
-import java.io.Closeable;
+import io.faro.storage.file.ForwardingFileAccess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** Limits the sum of reads and writes, over all files, to the bandwidth of one slow disk. */
-public final class ThrottledFileAccess implements FileAccess {
+public final class ThrottledFileAccess extends ForwardingFileAccess {
   /** Concurrent transfers alternate in slices of this size, as requests in a device queue do. */
   private static final int SLICE_BYTES = 64 << 10;
 
   /** The bandwidth of this much idle time is kept, which compensates for late thread wake-ups. */
   private static final long MAX_CREDIT_NANOS = 10_000_000;
 
-  private final FileAccess delegate;
   private final long bytesPerSecond;
   private long busyUntilNanos = System.nanoTime();
 
   public ThrottledFileAccess(FileAccess delegate, long bytesPerSecond) {
-    this.delegate = delegate;
+    super(delegate);
     this.bytesPerSecond = bytesPerSecond;
   }
 
   @Override
   public OpenFile open(Path file, Mode mode) throws IOException {
-    OpenFile openFile = delegate.open(file, mode);
-    return new OpenFile() {
+    return new ForwardingFile(super.open(file, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
         awaitTransfer(destination.remaining());
-        openFile.read(destination, position);
+        super.read(destination, position);
       }
 
       @Override
       public void write(ByteBuffer source, long position) throws IOException {
         awaitTransfer(source.remaining());
-        openFile.write(source, position);
-      }
-
-      @Override
-      public void sync() throws IOException {
-        openFile.sync();
-      }
-
-      @Override
-      public long getSize() throws IOException {
-        return openFile.getSize();
-      }
-
-      @Override
-      public void close() throws IOException {
-        openFile.close();
+        super.write(source, position);
       }
     };
-  }
-
-  @Override
-  public List<String> list(Path directory) throws IOException {
-    return delegate.list(directory);
-  }
-
-  @Override
-  public void rename(Path source, Path target) throws IOException {
-    delegate.rename(source, target);
-  }
-
-  @Override
-  public void delete(Path file) throws IOException {
-    delegate.delete(file);
-  }
-
-  @Override
-  public void syncDirectory(Path directory) throws IOException {
-    delegate.syncDirectory(directory);
-  }
-
-  @Override
-  public Space getSpace(Path directory) throws IOException {
-    return delegate.getSpace(directory);
-  }
-
-  @Override
-  public Closeable lockDirectory(Path directory) throws IOException {
-    return delegate.lockDirectory(directory);
   }
 
   private void awaitTransfer(int byteCount) {
