@@ -11,6 +11,7 @@ import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;
+import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,5 +41,27 @@ class RedirectedPushTest extends ClusterFixture {
 
     assertThat(ordinaryCredit).isNotDone();
     cluster.getFiles(1).unblockSegmentWrites();
+  }
+
+  @Test
+  void takesACreditBackWithAnEmptyPush() {
+    cluster.startServers(1);
+    TestClient client = cluster.connect(1);
+    CreditRequest request =
+        CreditRequest.newBuilder()
+            .setApplicationId(APPLICATION_ID)
+            .setByteCount(TestClient.BLOCK_BYTES)
+            .build();
+    for (int index = 0; index < 3; index++) {
+      long creditId = client.call(Methods.ACQUIRE_CREDIT, request).getCreditId();
+      client.push(
+          PushRequest.newBuilder().setApplicationId(APPLICATION_ID).setCreditId(creditId),
+          Unpooled.EMPTY_BUFFER);
+    }
+    assertThat(client.call(Methods.ACQUIRE_CREDIT, request).getCreditId()).isPositive();
+
+    Counters counters = cluster.getStatus(1).counters();
+    waitUntil(() -> counters.get(Counter.EXPIRED_CREDITS) > 0);
+    assertThat(counters.get(Counter.EXPIRED_CREDITS)).isEqualTo(1);
   }
 }

@@ -34,12 +34,6 @@ final class PushQueue {
    */
   private static final int WINDOW_PUSH_COUNT = 4;
 
-  /**
-   * With this many full pushes in flight to all servers, each queue has only one. More would wait
-   * in the client's uplink, where they delay small pushes and look like stalled servers.
-   */
-  private static final int SHARED_WINDOW_PUSH_COUNT = 16;
-
   private static final int MAX_SLICES_PER_PUSH = 4096;
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
   private static final Duration SYNC_STALL_TIMEOUT = Duration.ofSeconds(3);
@@ -58,13 +52,7 @@ final class PushQueue {
     void onFailed(Slice.Copy copy, @Nullable RpcException failure);
   }
 
-  /** The bytes in flight from all queues of one application. */
-  static final class SharedWindow {
-    private long inFlightBytes;
-  }
-
   private final ClientContext context;
-  private final SharedWindow sharedWindow;
   private final long applicationId;
   private final ServerLink link;
   private final Listener listener;
@@ -84,13 +72,7 @@ final class PushQueue {
   private long stallNanos;
   private long acknowledgementNanos;
 
-  PushQueue(
-      ServerTable servers,
-      ServerLink link,
-      boolean redirected,
-      SharedWindow sharedWindow,
-      Listener listener) {
-    this.sharedWindow = sharedWindow;
+  PushQueue(ServerTable servers, ServerLink link, boolean redirected, Listener listener) {
     this.redirected = redirected;
     this.context = servers.getContext();
     this.applicationId = servers.getApplicationId();
@@ -173,9 +155,7 @@ final class PushQueue {
   }
 
   private boolean isWindowOpen() {
-    boolean saturated =
-        sharedWindow.inFlightBytes >= (long) SHARED_WINDOW_PUSH_COUNT * maxPushBytes;
-    return inFlightBytes < (saturated ? maxPushBytes / 2 : (long) WINDOW_PUSH_COUNT * maxPushBytes)
+    return inFlightBytes < (long) WINDOW_PUSH_COUNT * maxPushBytes
         && (stallDeadlines.size() < WINDOW_PUSH_COUNT || queuedBytes >= maxPushBytes / 2);
   }
 
@@ -193,11 +173,12 @@ final class PushQueue {
         credit -> {
           creditPending = false;
           finishRequest(stallDeadline);
-          if (credit.getCreditId() != 0
-              && !queuedCopies.isEmpty()
-              && link.isWritable()
-              && link.getConnection() == connection) {
-            sendPush(connection, byteCount, credit.getCreditId());
+          if (credit.getCreditId() != 0 && link.getConnection() == connection) {
+            if (queuedCopies.isEmpty() || !link.isWritable()) {
+              returnCredit(credit.getCreditId());
+            } else {
+              sendPush(connection, byteCount, credit.getCreditId());
+            }
           }
         },
         failure -> {
@@ -205,6 +186,18 @@ final class PushQueue {
           finishRequest(stallDeadline);
           onRequestFailed(connection, takeQueuedCopies(), failure);
         });
+  }
+
+  /**
+   * Frees the space of a credit whose copies have moved elsewhere, with a push of no slices. If
+   * that fails, the credit expires.
+   */
+  private void returnCredit(long creditId) {
+    link.call(
+        Methods.PUSH,
+        PushRequest.newBuilder().setApplicationId(applicationId).setCreditId(creditId).build(),
+        response -> {},
+        failure -> {});
   }
 
   private void sendPush(RpcConnection connection, int maxBytes, long creditId) {
@@ -236,7 +229,7 @@ final class PushQueue {
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     int byteCount = payload.readableBytes();
     long stallDeadline = startRequest(getStallTimeout(sync));
-    addInFlightBytes(byteCount);
+    inFlightBytes += byteCount;
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
     link.call(
         Methods.PUSH,
@@ -244,7 +237,7 @@ final class PushQueue {
         payload,
         ServerLink::discardPayload,
         response -> {
-          addInFlightBytes(-byteCount);
+          inFlightBytes -= byteCount;
           acknowledgementNanos = context.getNanos();
           link.recordAcceptedPush();
           setCongested(response.getCongested());
@@ -252,7 +245,7 @@ final class PushQueue {
           listener.onAcknowledged(batch, response);
         },
         failure -> {
-          addInFlightBytes(-byteCount);
+          inFlightBytes -= byteCount;
           finishRequest(stallDeadline);
           if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
             setCongested(true);
@@ -298,11 +291,6 @@ final class PushQueue {
       link.rejectPushes(connection, failure);
     }
     copies.forEach(copy -> listener.onFailed(copy, failure));
-  }
-
-  private void addInFlightBytes(int byteCount) {
-    inFlightBytes += byteCount;
-    sharedWindow.inFlightBytes += byteCount;
   }
 
   private void setCongested(boolean isCongested) {

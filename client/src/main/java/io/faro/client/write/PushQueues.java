@@ -16,7 +16,6 @@ final class PushQueues {
   private final ServerTable servers;
   private final PushQueue.Listener listener;
   private final Map<Key, PushQueue> queues = new HashMap<>();
-  private final PushQueue.SharedWindow sharedWindow = new PushQueue.SharedWindow();
 
   PushQueues(ServerTable servers, PushQueue.Listener listener) {
     this.servers = servers;
@@ -67,6 +66,6 @@ final class PushQueues {
   private PushQueue getQueue(ServerLink link, boolean redirected) {
     return queues.computeIfAbsent(
         new Key(link.getServerId(), redirected),
-        key -> new PushQueue(servers, link, redirected, sharedWindow, listener));
+        key -> new PushQueue(servers, link, redirected, listener));
   }
 }

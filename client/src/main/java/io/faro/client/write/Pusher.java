@@ -18,8 +18,6 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +46,9 @@ public final class Pusher implements PushQueue.Listener {
   private final ClientContext context;
   private final ServerTable servers;
   private final PushQueues queues;
-  private final Set<Slice> unsavedSlices = new LinkedHashSet<>();
+  private final WriteWindow window;
+  private final WriteTimeouts timeouts;
+  private final Set<Slice> assignedSlices = new LinkedHashSet<>();
 
   /** The slices that wait for a probe or for a server's return. */
   private final Set<Slice> blockedSlices = new LinkedHashSet<>();
@@ -56,15 +56,24 @@ public final class Pusher implements PushQueue.Listener {
   private final Runnable serverObserver = this::onServersChanged;
   private EventLoop.@Nullable Timer tickTimer;
   private long lastTimeoutCheckNanos;
+  private boolean assignmentScheduled;
 
   public Pusher(ServerTable servers) {
     this.context = servers.getContext();
     this.servers = servers;
     this.queues = new PushQueues(servers, this);
+    this.window = new WriteWindow(context);
+    this.timeouts = new WriteTimeouts(servers, queues);
   }
 
   void submit(List<Slice> slices) {
-    context.loop().execute(() -> slices.forEach(this::startSlice));
+    context
+        .loop()
+        .execute(
+            () -> {
+              slices.forEach(this::addSlice);
+              assignSlices();
+            });
   }
 
   /** Stops pushing the slices of a failed attempt. */
@@ -73,11 +82,13 @@ public final class Pusher implements PushQueue.Listener {
       context
           .loop()
           .execute(
-              () ->
-                  unsavedSlices.stream()
-                      .filter(slice -> slice.attempt == attempt)
-                      .toList()
-                      .forEach(this::finishSlice));
+              () -> {
+                window.removePending(attempt).forEach(this::finishSlice);
+                assignedSlices.stream()
+                    .filter(slice -> slice.attempt == attempt)
+                    .toList()
+                    .forEach(this::finishSlice);
+              });
     }
   }
 
@@ -136,15 +147,26 @@ public final class Pusher implements PushQueue.Listener {
             servers.getApplicationId(), slice.placement, copy.link.getServerId(), slice.byteCount);
   }
 
-  private void startSlice(Slice slice) {
-    unsavedSlices.add(slice);
+  private void addSlice(Slice slice) {
+    if (slice.attempt.hasFailed()) {
+      finishSlice(slice);
+      return;
+    }
     if (tickTimer == null) {
       tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::onTick);
       servers.addObserver(serverObserver);
     }
     servers.updateClusterMap(slice.attempt.getHandle());
     slice.progressNanos = context.getNanos();
-    advanceSlice(slice);
+    window.addPending(slice);
+  }
+
+  private void assignSlices() {
+    assignmentScheduled = false;
+    for (Slice slice = window.assignNext(); slice != null; slice = window.assignNext()) {
+      assignedSlices.add(slice);
+      advanceSlice(slice);
+    }
   }
 
   /** Finishes {@code slice} if it is saved, and otherwise queues the copies that it lacks. */
@@ -287,7 +309,7 @@ public final class Pusher implements PushQueue.Listener {
     if (!servers.getCandidates(group).raiseSplitLevel(splitLevel)) {
       return;
     }
-    for (Slice slice : List.copyOf(unsavedSlices)) {
+    for (Slice slice : List.copyOf(assignedSlices)) {
       if (slice.group.equals(group) && slice.copies.stream().allMatch(Slice.Copy::isQueued)) {
         List.copyOf(slice.copies).forEach(this::cancelCopy);
         advanceSlice(slice);
@@ -314,7 +336,7 @@ public final class Pusher implements PushQueue.Listener {
   }
 
   private void onTick() {
-    if (unsavedSlices.isEmpty() && tickTimer != null) {
+    if (assignedSlices.isEmpty() && !window.hasPending() && tickTimer != null) {
       tickTimer.cancel();
       tickTimer = null;
       servers.removeObserver(serverObserver);
@@ -322,41 +344,20 @@ public final class Pusher implements PushQueue.Listener {
     }
     retryBlockedSlices();
     if (queues.isAnyDelaying()) {
-      unsavedSlices.forEach(this::bypassStalledServers);
+      assignedSlices.forEach(this::bypassStalledServers);
     }
     if (context.hasElapsed(
         lastTimeoutCheckNanos, context.settings().writeTimeout().dividedBy(100))) {
       lastTimeoutCheckNanos = context.getNanos();
-      List.copyOf(unsavedSlices).forEach(this::checkTimeout);
+      List.copyOf(assignedSlices).forEach(this::checkTimeout);
+      window.updateNextPending().forEach(this::checkTimeout);
     }
   }
 
-  /** A slice makes progress while the servers that it waits for acknowledge other slices. */
   private void checkTimeout(Slice slice) {
-    slice.copies.stream()
-        .filter(copy -> !copy.acknowledged)
-        .mapToLong(copy -> queues.getQueue(copy).getAcknowledgementNanos())
-        .min()
-        .ifPresent(nanos -> slice.progressNanos = Math.max(slice.progressNanos, nanos));
-    Duration timeout = context.settings().writeTimeout();
-    String refusal = servers.findCredentialRefusal(slice.progressNanos);
-    if (refusal != null) {
-      failAttempt(slice, refusal);
-    } else if (context.hasElapsed(slice.progressNanos, timeout)) {
-      CandidateList candidates = servers.getCandidates(slice.placement);
-      String problems =
-          IntStream.range(0, candidates.getPrimaryCount())
-              .mapToObj(candidates::getLink)
-              .map(link -> link.isWritable() ? link + ": connected" : link.describeProblem())
-              .collect(Collectors.joining("; "));
-      failAttempt(
-          slice,
-          "blocks of partitions %d to %d were not saved within %d ms (%s)"
-              .formatted(
-                  slice.group.startPartition(),
-                  slice.group.endPartition() - 1,
-                  timeout.toMillis(),
-                  problems));
+    String problem = timeouts.findProblem(slice);
+    if (problem != null) {
+      failAttempt(slice, problem);
     }
   }
 
@@ -373,6 +374,7 @@ public final class Pusher implements PushQueue.Listener {
   private void failAttempt(Slice slice, String problem) {
     if (!slice.done) {
       slice.attempt.fail(problem);
+      window.removePending(slice.attempt).forEach(this::finishSlice);
       finishSlice(slice);
       dropSlicesOf(slice.attempt);
     }
@@ -389,6 +391,7 @@ public final class Pusher implements PushQueue.Listener {
       context.metrics().recordWriteRedirect(redirectNanos);
       context.listener().onWriteRedirected(Duration.ofNanos(redirectNanos));
     }
+    window.recordSaved(slice);
     finishSlice(slice);
   }
 
@@ -398,7 +401,13 @@ public final class Pusher implements PushQueue.Listener {
       return;
     }
     slice.done = true;
-    unsavedSlices.remove(slice);
+    if (assignedSlices.remove(slice)) {
+      window.release(slice);
+      if (window.hasPending() && !assignmentScheduled) {
+        assignmentScheduled = true;
+        context.loop().execute(this::assignSlices);
+      }
+    }
     blockedSlices.remove(slice);
     for (Slice.Copy copy : slice.copies) {
       if (copy.isQueued()) {

@@ -39,6 +39,7 @@ abstract class ClientTestBase {
   static final Duration SECOND = Duration.ofSeconds(1);
   static final long WRITE_BUFFER_BYTES = 16 << 10;
   static final long READ_BUFFER_BYTES = 12 << 10;
+  static final int MAX_PUSH_BYTES = 2 << 10;
 
   final Scheduler scheduler = new Scheduler(1);
   final SimulatedNetwork network = new SimulatedNetwork(scheduler);
@@ -207,7 +208,7 @@ abstract class ClientTestBase {
         new ClientSettings(
             WRITE_BUFFER_BYTES,
             READ_BUFFER_BYTES,
-            2 << 10,
+            MAX_PUSH_BYTES,
             defaults.writeTimeout(),
             defaults.readTimeout(),
             defaults.requestTimeout(),

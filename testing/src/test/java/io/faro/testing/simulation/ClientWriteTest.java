@@ -310,7 +310,7 @@ class ClientWriteTest extends ClientTestBase {
   @Test
   void boundsMemoryAndMovesNothingWhenEveryServerIsCongested() {
     startCluster(6);
-    servers.forEach(ClientWriteTest::requireCredits);
+    servers.forEach(ScriptedServer::requireCredits);
     MapWriter writer = client.newWriter(handle, 0);
     for (int step = 0; step < 100; step++) {
       while (writer.isWritable()) {
@@ -334,7 +334,7 @@ class ClientWriteTest extends ClientTestBase {
   @Test
   void bypassesOneFullServer() {
     startCluster(6);
-    requireCredits(getServer(1));
+    getServer(1).requireCredits();
     commitAttempt(0, 3000);
     await(startAttempt(1, 100), Duration.ofMillis(100));
 
@@ -416,7 +416,7 @@ class ClientWriteTest extends ClientTestBase {
   @Test
   void savesBothCopiesOfARedirectedSliceWhileOtherSlicesWaitForCredits() {
     startCluster(4);
-    servers.forEach(ClientWriteTest::admitOnlyRedirectedPushes);
+    servers.forEach(ScriptedServer::admitOnlyRedirectedPushes);
     CompletableFuture<MapCommit> redirected = startAttempt(0, 100);
     createHandle(Durability.REPLICATED, List.of(List.of(2, 3, 4)));
     CompletableFuture<MapCommit> waiting = startAttempt(1, 100);
@@ -433,9 +433,9 @@ class ClientWriteTest extends ClientTestBase {
   @Test
   void movesAnOverdueRedirectBeyondThePinnedServers() {
     startCluster(8);
-    servers.forEach(ClientWriteTest::admitOnlyRedirectedPushes);
-    servers.subList(0, 3).forEach(ClientWriteTest::requireCredits);
-    CompletableFuture<MapCommit> commit = startAttempt(0, 3000);
+    servers.forEach(ScriptedServer::admitOnlyRedirectedPushes);
+    servers.subList(0, 3).forEach(ScriptedServer::requireCredits);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 500);
     scheduler.runFor(Duration.ofSeconds(10));
 
     getServer(1).drain();
@@ -457,41 +457,5 @@ class ClientWriteTest extends ClientTestBase {
     scheduler.runFor(Duration.ofSeconds(2));
 
     assertThat(getServer(3).pushes.isEmpty()).isEqualTo(bothAreSlow);
-  }
-
-  @Test
-  void sharesTheWindowAmongManyServers() {
-    startCluster(12);
-    createHandle(
-        Durability.REPLICATED,
-        List.of(List.of(1, 2, 3), List.of(4, 5, 6), List.of(7, 8, 9), List.of(10, 11, 12)));
-    servers.forEach(server -> server.holdsAcknowledgements = true);
-    LongStream.range(0, 20).forEach(attemptId -> startAttempt(attemptId, 1000));
-    scheduler.runFor(Duration.ofMillis(400));
-
-    // A server's own window is four pushes.
-    assertThat(servers.stream().map(server -> server.pushes.size())).contains(1, 4);
-  }
-
-  private static void admitOnlyRedirectedPushes(ScriptedServer server) {
-    server.holdsCredits = true;
-    server.pushHandler =
-        request -> {
-          if (!request.getRedirected()) {
-            throw new RpcException(ErrorCode.ERROR_CODE_NO_CREDIT, "full");
-          }
-          return PushResponse.getDefaultInstance();
-        };
-  }
-
-  private static void requireCredits(ScriptedServer server) {
-    server.holdsCredits = true;
-    server.pushHandler =
-        request -> {
-          if (request.getCreditId() == 0) {
-            throw new RpcException(ErrorCode.ERROR_CODE_NO_CREDIT, "full");
-          }
-          return PushResponse.newBuilder().setCongested(true).build();
-        };
   }
 }

@@ -4,12 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.client.MapCommit;
 import io.faro.core.Durability;
-import io.faro.transport.proto.ErrorCode;
-import io.faro.transport.proto.PushResponse;
-import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -32,15 +30,23 @@ class RedirectCreditTest extends ClientTestBase {
     assertThat(waiting).isNotDone();
   }
 
+  @Test
+  void returnsACreditWhoseSliceHasMovedToAnotherServer() {
+    startCluster(3);
+    getServer(1).requireCredits();
+    commitAttempt(0, 100);
+    assertThat(getServer(1).pushes).isEmpty();
+
+    getServer(1).releaseHeldAnswers();
+    scheduler.runFor(Duration.ofMillis(50));
+
+    assertThat(getServer(1).pushes)
+        .singleElement()
+        .matches(push -> push.getCreditId() != 0 && push.getSlicesCount() == 0);
+  }
+
   private static void grantOnlyRedirectedCredits(ScriptedServer server) {
-    server.holdsCredits = true;
+    server.requireCredits();
     server.grantsRedirectedCredits = true;
-    server.pushHandler =
-        request -> {
-          if (request.getCreditId() == 0) {
-            throw new RpcException(ErrorCode.ERROR_CODE_NO_CREDIT, "full");
-          }
-          return PushResponse.newBuilder().setCongested(true).build();
-        };
   }
 }

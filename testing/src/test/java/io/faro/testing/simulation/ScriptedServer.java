@@ -147,6 +147,28 @@ final class ScriptedServer {
     heldAnswers.clear();
   }
 
+  void admitOnlyRedirectedPushes() {
+    holdsCredits = true;
+    pushHandler =
+        request -> {
+          if (!request.getRedirected()) {
+            throw new RpcException(ErrorCode.ERROR_CODE_NO_CREDIT, "full");
+          }
+          return PushResponse.getDefaultInstance();
+        };
+  }
+
+  void requireCredits() {
+    holdsCredits = true;
+    pushHandler =
+        request -> {
+          if (request.getCreditId() == 0) {
+            throw new RpcException(ErrorCode.ERROR_CODE_NO_CREDIT, "full");
+          }
+          return PushResponse.newBuilder().setCongested(true).build();
+        };
+  }
+
   private PhaseNotice newPhaseNotice() {
     return PhaseNotice.newBuilder().setPhase(phase).setStartMapVersion(startMapVersion).build();
   }

@@ -1,0 +1,51 @@
+package io.faro.client.write;
+
+import io.faro.client.session.CandidateList;
+import io.faro.client.session.ClientContext;
+import io.faro.client.session.ServerTable;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when an unsaved slice fails its attempt. Confined to the client's loop. */
+final class WriteTimeouts {
+  private final ClientContext context;
+  private final ServerTable servers;
+  private final PushQueues queues;
+
+  WriteTimeouts(ServerTable servers, PushQueues queues) {
+    this.context = servers.getContext();
+    this.servers = servers;
+    this.queues = queues;
+  }
+
+  /**
+   * Returns why {@code slice} must wait no longer, or null. It makes progress while the servers
+   * that it waits for acknowledge other slices.
+   */
+  @Nullable String findProblem(Slice slice) {
+    slice.copies.stream()
+        .filter(copy -> !copy.acknowledged)
+        .mapToLong(copy -> queues.getQueue(copy).getAcknowledgementNanos())
+        .min()
+        .ifPresent(nanos -> slice.progressNanos = Math.max(slice.progressNanos, nanos));
+    Duration timeout = context.settings().writeTimeout();
+    String refusal = servers.findCredentialRefusal(slice.progressNanos);
+    if (refusal != null || !context.hasElapsed(slice.progressNanos, timeout)) {
+      return refusal;
+    }
+    CandidateList candidates = servers.getCandidates(slice.placement);
+    String problems =
+        IntStream.range(0, candidates.getPrimaryCount())
+            .mapToObj(candidates::getLink)
+            .map(link -> link.isWritable() ? link + ": connected" : link.describeProblem())
+            .collect(Collectors.joining("; "));
+    return "blocks of partitions %d to %d were not saved within %d ms (%s)"
+        .formatted(
+            slice.group.startPartition(),
+            slice.group.endPartition() - 1,
+            timeout.toMillis(),
+            problems);
+  }
+}
