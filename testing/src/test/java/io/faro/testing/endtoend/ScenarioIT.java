@@ -42,14 +42,14 @@ class ScenarioIT {
         runScenario(
             "repair",
             "--servers=3",
-            "--size=6m",
+            "--size=4m",
             "--tasks=24",
             "--server-option=repair-rate=1m",
-            "--coordinator-option=dead-timeout=4s",
+            "--coordinator-option=dead-timeout=3s",
             QUICK_START_OPTION);
 
     assertThat(report.get("jobs").asInt()).isEqualTo(1);
-    assertThat(report.get("copied_gb").asDouble()).isBetween(0.003, 0.014);
+    assertThat(report.get("copied_gb").asDouble()).isBetween(0.002, 0.009);
   }
 
   @Test
