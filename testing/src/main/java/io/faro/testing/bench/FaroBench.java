@@ -10,6 +10,7 @@ import io.faro.testing.bench.upgrade.MergeCommand;
 import io.faro.testing.bench.upgrade.UpgradeScenario;
 import io.faro.testing.faults.CheckHistoryScenario;
 import io.faro.testing.faults.FaultsScenario;
+import io.faro.testing.faults.OverloadScenario;
 import io.faro.testing.faults.RecordLoadScenario;
 import io.faro.testing.harness.ThrottledServerCommand;
 import io.faro.testing.simulation.SimulationScenario;
@@ -44,6 +45,7 @@ import picocli.CommandLine.Command;
       QueryScenario.class,
       ThrottledServerCommand.class,
       FaultsScenario.class,
+      OverloadScenario.class,
       RecordLoadScenario.class,
       CheckHistoryScenario.class,
       SimulationScenario.class,

@@ -11,6 +11,7 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,16 @@ final class ClusterControl {
     new NodeFaults(NetworkFault.NONE, fault).store(server.getConfigurationFile());
   }
 
+  void throttleAllDisks() throws IOException {
+    for (LocalNode server : cluster.getServers()) {
+      setFault(server, new DiskFault(DiskFault.Type.SLOW, listDirectories(server)));
+    }
+  }
+
+  static List<String> listDirectories(LocalNode server) {
+    return server.getDataDirectories().stream().map(Path::toString).toList();
+  }
+
   void clearFaults(LocalNode node) throws IOException {
     NodeFaults.NONE.store(node.getConfigurationFile());
   }
@@ -79,19 +90,6 @@ final class ClusterControl {
     return cluster.getServers().stream()
         .filter(other -> Objects.equals(domainsByName.get(other.getName()), domain))
         .toList();
-  }
-
-  LocalNode getLeader() {
-    String address =
-        cluster.getAdminClient().getStatus().getCoordinatorsList().stream()
-            .filter(status -> status.getState() == CoordinatorState.COORDINATOR_STATE_LEADER)
-            .findFirst()
-            .orElseThrow()
-            .getAddress();
-    return cluster.getCoordinators().stream()
-        .filter(node -> node.getAddress().toString().equals(address))
-        .findFirst()
-        .orElseThrow();
   }
 
   /** Waits until every node serves, and every block has its copies. */

@@ -16,12 +16,6 @@ final class DataFiles {
 
   private DataFiles() {}
 
-  static void erase(LocalNode node) throws IOException {
-    for (Path directory : node.getDataDirectories()) {
-      erase(directory);
-    }
-  }
-
   static void erase(Path directory) throws IOException {
     LocalFiles.deleteRecursively(directory);
     Files.createDirectory(directory);

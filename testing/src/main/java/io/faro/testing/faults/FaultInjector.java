@@ -106,13 +106,13 @@ final class FaultInjector {
       case FAILED_DISK -> disturbDisks(server, DiskFault.Type.FAILED, maxFaultMillis);
       case HUNG_DISK -> disturbDisks(server, DiskFault.Type.HUNG, 2 * maxFaultMillis);
       case DECOMMISSION -> decommissionServer(server);
-      case LEADER_KILL -> restartNodes(List.of(control.getLeader()), Stop.KILL);
-      case LEADER_PAUSE -> pauseNode(control.getLeader());
+      case LEADER_KILL -> restartNodes(List.of(cluster.getLeader()), Stop.KILL);
+      case LEADER_PAUSE -> pauseNode(cluster.getLeader());
       case LEADER_PARTITION ->
-          partitionNode(control.getLeader(), NetworkFault.Type.BLOCK_BOTH, List.of());
+          partitionNode(cluster.getLeader(), NetworkFault.Type.BLOCK_BOTH, List.of());
       case LEADER_ISOLATION -> isolateLeader(cluster.getCoordinators());
       case COORDINATOR_LINK_FAILURE ->
-          isolateLeader(List.of(drawOtherElement(cluster.getCoordinators(), control.getLeader())));
+          isolateLeader(List.of(drawOtherElement(cluster.getCoordinators(), cluster.getLeader())));
       case ALL_COORDINATORS_ISOLATION ->
           partitionCoordinators(
               cluster.getCoordinators(), cluster.getCoordinators(), LEASE_TIMEOUT.toMillis());
@@ -120,7 +120,7 @@ final class FaultInjector {
       case ERASED_COORDINATOR -> damageFollower(false);
       case ROLLED_BACK_COORDINATOR -> damageFollower(true);
       case UPGRADE -> runUpgrade(List.of());
-      case CRASH_DURING_UPGRADE -> runUpgrade(List.of(server, control.getLeader()));
+      case CRASH_DURING_UPGRADE -> runUpgrade(List.of(server, cluster.getLeader()));
       case LEADER_ISOLATION_DURING_UPGRADE -> isolateLeaderDuringUpgrade();
       case RESTART_UNDER_FLOW_CONTROL -> restartUnderOverload(domain, Stop.PLANNED, "4m");
       case POWER_LOSS_UNDER_FLOW_CONTROL -> restartUnderOverload(domain, Stop.POWER_LOSS, "4m");
@@ -154,7 +154,7 @@ final class FaultInjector {
   }
 
   private void isolateLeader(List<LocalNode> peers) throws Exception {
-    partitionCoordinators(List.of(control.getLeader()), peers, random.nextInt(maxFaultMillis + 1));
+    partitionCoordinators(List.of(cluster.getLeader()), peers, random.nextInt(maxFaultMillis + 1));
   }
 
   /** Blocks the connections between the two sides, whichever of them connected. */
@@ -174,12 +174,11 @@ final class FaultInjector {
 
   private void restartUnderOverload(List<LocalNode> servers, Stop stop, String writeBufferSize)
       throws Exception {
-    for (LocalNode server : cluster.getServers()) {
-      control.setFault(server, new DiskFault(DiskFault.Type.SLOW, listDirectories(server)));
-    }
+    control.throttleAllDisks();
     overload.runDuringBurst(
         random.nextLong(),
-        writeBufferSize,
+        Overload.Burst.ofWriteBufferSize(writeBufferSize),
+        servers,
         () -> {
           restartNodes(servers, stop);
           for (LocalNode server : cluster.getServers()) {
@@ -199,7 +198,7 @@ final class FaultInjector {
   private void eraseServers(List<LocalNode> servers) throws Exception {
     stopForDamage(servers, drawStop());
     for (LocalNode server : servers) {
-      DataFiles.erase(server);
+      server.eraseDataDirectories();
     }
     sleepUpTo(maxFaultMillis);
     servers.forEach(LocalNode::release);
@@ -230,7 +229,7 @@ final class FaultInjector {
 
   private void eraseTwoServers(LocalNode first) throws Exception {
     stopForDamage(List.of(first), Stop.KILL);
-    DataFiles.erase(first);
+    first.eraseDataDirectories();
     control.waitUntilRepairedWithout(first);
     eraseServers(List.of(drawOtherElement(cluster.getServers(), first)));
     first.release();
@@ -248,7 +247,7 @@ final class FaultInjector {
   }
 
   private void disturbDisks(LocalNode server, DiskFault.Type type, int maxMillis) throws Exception {
-    List<String> directories = listDirectories(server);
+    List<String> directories = ClusterControl.listDirectories(server);
     control.setFault(
         server,
         new DiskFault(type, directories.subList(0, 1 + random.nextInt(directories.size()))));
@@ -279,19 +278,19 @@ final class FaultInjector {
   }
 
   private void damageFollower(boolean rollBack) throws Exception {
-    LocalNode follower = drawOtherElement(cluster.getCoordinators(), control.getLeader());
+    LocalNode follower = drawOtherElement(cluster.getCoordinators(), cluster.getLeader());
     if (rollBack) {
       control.stopNodes(List.of(follower), Stop.KILL);
       DataFiles.createBackup(follower);
       follower.release();
       control.waitUntilRecovered();
     }
-    LocalNode leader = control.getLeader();
+    LocalNode leader = cluster.getLeader();
     control.stopNodes(List.of(follower, leader), Stop.KILL);
     if (rollBack) {
       DataFiles.restoreBackup(follower);
     } else {
-      DataFiles.erase(follower);
+      follower.eraseDataDirectories();
     }
     follower.release();
     sleepUpTo(maxFaultMillis / 2);
@@ -340,10 +339,6 @@ final class FaultInjector {
   private void stopForDamage(List<LocalNode> servers, Stop stop) throws Exception {
     control.stopNodes(servers, stop);
     lastDamageMillis = System.currentTimeMillis();
-  }
-
-  private static List<String> listDirectories(LocalNode server) {
-    return server.getDataDirectories().stream().map(Path::toString).toList();
   }
 
   private Stop drawStop() {

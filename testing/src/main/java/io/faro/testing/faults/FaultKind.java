@@ -8,8 +8,6 @@ import static io.faro.testing.history.Impact.ONE_COPY_ERASED;
 import static io.faro.testing.history.Impact.OUTAGE;
 
 import io.faro.testing.history.Impact;
-import java.util.EnumSet;
-import java.util.List;
 import java.util.Locale;
 
 /**
@@ -69,7 +67,7 @@ enum FaultKind {
   /** An {@link Overload} delays every job. Only the time of its own redirects is limited. */
   RESTART_UNDER_FLOW_CONTROL(OUTAGE),
   POWER_LOSS_UNDER_FLOW_CONTROL(OUTAGE),
-  /** The same, but more bytes are redirected than the other servers can save in 5 s. */
+  /** The same, but the writers' backlog exceeds what the other servers can save in 5 s. */
   RESTART_UNDER_OVERLOAD(OUTAGE),
   POWER_LOSS_UNDER_OVERLOAD(OUTAGE),
   ALL_SERVERS_RESTART(OUTAGE),
@@ -80,12 +78,6 @@ enum FaultKind {
 
   FaultKind(Impact impact) {
     this.impact = impact;
-  }
-
-  /** Omits the kinds that exceed a limit of docs/guarantees.md, and are known to miss the 5 s. */
-  static List<FaultKind> listDefaults() {
-    return List.copyOf(
-        EnumSet.complementOf(EnumSet.of(RESTART_UNDER_OVERLOAD, POWER_LOSS_UNDER_OVERLOAD)));
   }
 
   Impact getImpact() {

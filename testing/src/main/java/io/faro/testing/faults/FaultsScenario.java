@@ -55,7 +55,7 @@ public final class FaultsScenario extends Scenario {
   private Duration maxFaultTime = Duration.ofSeconds(14);
 
   @Option(names = "--kinds", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-  private List<FaultKind> kinds = FaultKind.listDefaults();
+  private List<FaultKind> kinds = List.of(FaultKind.values());
 
   @Override
   protected void runScenario(Report report) throws Exception {

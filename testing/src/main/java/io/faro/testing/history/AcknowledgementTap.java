@@ -23,10 +23,12 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,14 +44,38 @@ public final class AcknowledgementTap extends ForwardingNetwork {
 
   private static final class Block {
     final Set<Integer> serverIds = new TreeSet<>();
+    final Map<Integer, Long> firstSendNanosByServerId = new HashMap<>();
+    OptionalLong savedNanos = OptionalLong.empty();
     int byteCount;
     boolean synced;
   }
 
   private final Map<ShuffleKey, Map<Long, Map<BlockId, Block>>> blocks = new HashMap<>();
+  private final LongSupplier nanoClock;
 
-  public AcknowledgementTap(Network delegate) {
+  public AcknowledgementTap(Network delegate, LongSupplier nanoClock) {
     super(delegate);
+    this.nanoClock = nanoClock;
+  }
+
+  /** Returns the times so far of every block that was pushed. */
+  public synchronized List<PushedBlock> listPushedBlocks() {
+    List<PushedBlock> pushedBlocks = new ArrayList<>();
+    blocks.forEach(
+        (shuffle, attempts) ->
+            attempts.forEach(
+                (attemptId, attemptBlocks) -> {
+                  for (Block block : attemptBlocks.values()) {
+                    pushedBlocks.add(
+                        new PushedBlock(
+                            shuffle,
+                            attemptId,
+                            block.byteCount,
+                            Map.copyOf(block.firstSendNanosByServerId),
+                            block.savedNanos));
+                  }
+                }));
+    return pushedBlocks;
   }
 
   /** Returns the acknowledgements so far of every block that the attempt has pushed. */
@@ -86,7 +112,9 @@ public final class AcknowledgementTap extends ForwardingNetwork {
         .computeIfAbsent(attemptId, key -> new LinkedHashMap<>());
   }
 
-  private synchronized List<SentBlock> recordPush(PushRequest request, ByteBuffer payload) {
+  private synchronized List<SentBlock> recordPush(
+      PushRequest request, ByteBuffer payload, int serverId) {
+    long nowNanos = nanoClock.getAsLong();
     List<SentBlock> sentBlocks = new ArrayList<>();
     int offset = 0;
     for (int sliceIndex = 0; sliceIndex < request.getSlicesCount(); sliceIndex++) {
@@ -103,6 +131,12 @@ public final class AcknowledgementTap extends ForwardingNetwork {
             getBlocks(shuffle, BlockFormat.getAttemptId(payload, offset))
                 .computeIfAbsent(id, key -> new Block());
         block.byteCount = BlockFormat.getPayloadLength(payload, offset);
+        // A writer repeats a block whose earlier acknowledgements it no longer trusts.
+        block.savedNanos = OptionalLong.empty();
+        block.firstSendNanosByServerId.putIfAbsent(serverId, nowNanos);
+        if (slice.getForwardServerId() != 0) {
+          block.firstSendNanosByServerId.putIfAbsent(slice.getForwardServerId(), nowNanos);
+        }
         sentBlocks.add(
             new SentBlock(block, sliceIndex, request.getSync(), slice.getForwardServerId()));
       }
@@ -118,6 +152,10 @@ public final class AcknowledgementTap extends ForwardingNetwork {
         sent.block().synced |= sent.sync();
         if (response.getForwardedSliceIndexesList().contains(sent.sliceIndex())) {
           sent.block().serverIds.add(sent.forwardServerId());
+        }
+        if (sent.block().savedNanos.isEmpty()
+            && (sent.block().synced || sent.block().serverIds.size() >= 2)) {
+          sent.block().savedNanos = OptionalLong.of(nanoClock.getAsLong());
         }
       }
     }
@@ -160,7 +198,8 @@ public final class AcknowledgementTap extends ForwardingNetwork {
     private void onFrameSent(Frame frame) throws InvalidProtocolBufferException {
       if (frame.kind() == FrameSplitter.REQUEST && frame.methodId() == Methods.PUSH.id()) {
         pushesByRequestId.put(
-            frame.requestId(), recordPush(PushRequest.parseFrom(frame.header()), frame.payload()));
+            frame.requestId(),
+            recordPush(PushRequest.parseFrom(frame.header()), frame.payload(), serverId));
       }
     }
 

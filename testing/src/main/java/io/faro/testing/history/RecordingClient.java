@@ -10,7 +10,7 @@ import io.faro.transport.net.Network;
 public record RecordingClient(FaroClient client, AcknowledgementTap tap) {
   public static RecordingClient create(
       Platform platform, Network network, EventLoop loop, ClientSettings settings) {
-    AcknowledgementTap tap = new AcknowledgementTap(network);
+    AcknowledgementTap tap = new AcknowledgementTap(network, platform::getNanoTime);
     return new RecordingClient(new FaroClient(platform, tap, loop, settings), tap);
   }
 }

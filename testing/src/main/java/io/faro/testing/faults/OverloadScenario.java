@@ -1,0 +1,123 @@
+package io.faro.testing.faults;
+
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalNode;
+import io.faro.testing.bench.Report;
+import io.faro.testing.bench.Scenario;
+import io.faro.testing.faults.ClusterControl.Stop;
+import io.faro.testing.harness.BenchCluster;
+import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.history.StopEffect;
+import io.faro.testing.load.FaroEngine;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Varies the {@link Overload} of the faults scenario, and keeps the disks slow until it ends. */
+@Command(
+    name = "overload",
+    description =
+        "Stops one upgrade domain during each of several bursts that outpace the disks, and"
+            + " measures on the wire how the writes continue.")
+public final class OverloadScenario extends Scenario {
+  private enum Outage {
+    /** The baseline: what flow control alone does to the same burst. */
+    NONE,
+    RESTART,
+    POWER_LOSS,
+    PAUSE,
+    PARTITION
+  }
+
+  @Mixin private final ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "32m");
+
+  @Option(
+      names = "--outages",
+      split = ",",
+      description = "One burst for each. Any of ${COMPLETION-CANDIDATES}.")
+  private List<Outage> outages = List.of(Outage.values());
+
+  @Option(names = "--applications", description = "Each runs one job.")
+  private int applicationCount = 8;
+
+  @Option(names = "--clients", description = "Executors; each job spreads its tasks over all.")
+  private int clientCount = 2;
+
+  @Option(names = "--tasks", description = "The map tasks of each job, which run at once.")
+  private int taskCount = 4;
+
+  @Option(names = "--buffer-multiple", description = "A burst's size, in units of all buffers.")
+  private int bufferMultiple = 2;
+
+  @Option(names = "--stop-delay", description = "The time from full buffers to the outage.")
+  private Duration stopDelay = Duration.ZERO;
+
+  @Option(names = "--outage-time", description = "The time for which the servers stay down.")
+  private Duration outageTime = Duration.ofSeconds(8);
+
+  @Option(names = "--client-option", paramLabel = "KEY=VALUE", description = "For every client.")
+  private Map<String, String> clientOptions = new LinkedHashMap<>();
+
+  @Override
+  protected void runScenario(Report report) throws Exception {
+    Overload.Burst burst =
+        new Overload.Burst(
+            new FaroEngine.Topology(applicationCount, clientCount, clientCount),
+            taskCount,
+            bufferMultiple,
+            stopDelay,
+            clientOptions);
+    try (BenchCluster cluster =
+        clusterOptions.openCluster(
+            spec -> spec.dataDirectoryCount(2).serverMainClass(FaultyServerMain.class))) {
+      LocalCluster nodes = cluster.getLocalCluster();
+      ClusterControl control = new ClusterControl(nodes);
+      Overload overload = new Overload(cluster);
+      Random random = new Random(seed);
+      for (Outage outage : outages) {
+        LocalNode server = nodes.getServers().get(random.nextInt(nodes.getServers().size()));
+        List<LocalNode> servers =
+            outage == Outage.NONE ? List.of() : control.listServersOfDomain(server);
+        control.throttleAllDisks();
+        overload.runDuringBurst(
+            random.nextLong(), burst, servers, () -> injectOutage(outage, servers, control));
+        control.waitUntilRecovered();
+      }
+      overload.addToReport(report);
+      report.put("outages", outages);
+      report.put("remaining_write_s", overload.listFigures(StopEffect::remainingSeconds));
+    }
+  }
+
+  private void injectOutage(Outage outage, List<LocalNode> servers, ClusterControl control)
+      throws Exception {
+    switch (outage) {
+      case NONE -> {}
+      case RESTART -> control.stopNodes(servers, Stop.PLANNED);
+      case POWER_LOSS -> control.stopNodes(servers, Stop.POWER_LOSS);
+      case PAUSE -> sendSignal(servers, "STOP");
+      case PARTITION -> {
+        for (LocalNode server : servers) {
+          control.setFault(server, NetworkFault.ofPeers(NetworkFault.Type.BLOCK_BOTH, List.of()));
+        }
+      }
+    }
+    Thread.sleep(servers.isEmpty() ? 0 : outageTime.toMillis());
+    control.throttleAllDisks();
+    if (outage == Outage.PAUSE) {
+      sendSignal(servers, "CONT");
+    }
+    servers.forEach(LocalNode::release);
+  }
+
+  private static void sendSignal(List<LocalNode> servers, String signalName) throws Exception {
+    for (LocalNode server : servers) {
+      server.sendSignal(signalName);
+    }
+  }
+}
