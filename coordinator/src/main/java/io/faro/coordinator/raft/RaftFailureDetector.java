@@ -19,12 +19,14 @@ final class RaftFailureDetector {
   private int idleCandidatePollCount;
 
   Optional<IOException> pollFailure(RaftMember member) {
-    closedPollCount += member.getInfo().isAlive() ? 0 : 1;
-    idleCandidatePollCount = member.pollIdleCandidate() ? idleCandidatePollCount + 1 : 0;
-    if (closedPollCount >= POLLS_AFTER_CLOSE) {
-      return Optional.of(
-          new IOException("the Raft server has stopped; see its earlier log messages"));
+    // First, because closing a member also fails the log writes in progress.
+    if (!member.getInfo().isAlive()) {
+      return ++closedPollCount < POLLS_AFTER_CLOSE
+          ? Optional.empty()
+          : Optional.of(
+              new IOException("the Raft server has stopped; see its earlier log messages"));
     }
+    idleCandidatePollCount = member.pollIdleCandidate() ? idleCandidatePollCount + 1 : 0;
     if (idleCandidatePollCount >= MAX_IDLE_CANDIDATE_POLLS) {
       return Optional.of(
           new IOException("the Raft election has stopped; see its earlier log messages"));
