@@ -34,18 +34,19 @@ final class Overload {
   private static final int PARTITION_COUNT = 64;
 
   /** Full servers block the writers before the others fill, so the mean stays well below 1. */
-  private static final double MIN_DIRTY_FRACTION = 0.7;
+  static final double MIN_DIRTY_FRACTION = 0.7;
 
   /**
    * One job for each application, whose map tasks all run at once.
    *
    * @param bufferMultiple the bytes before replication, as a multiple of all buffers
-   * @param stopDelay the time from full buffers to the stop
+   * @param stopDelay the time from a mean of {@code minDirtyFraction} to the stop
    */
   record Burst(
       FaroEngine.Topology topology,
       int taskCount,
       int bufferMultiple,
+      double minDirtyFraction,
       Duration stopDelay,
       Map<String, String> clientOptions) {
     /** {@code writeBufferSize} bounds each attempt's unsaved bytes. */
@@ -54,6 +55,7 @@ final class Overload {
           new FaroEngine.Topology(8, 2, 2),
           4,
           2,
+          MIN_DIRTY_FRACTION,
           Duration.ZERO,
           Map.of(ClientOptions.WRITE_BUFFER_SIZE.key(), writeBufferSize));
     }
@@ -95,7 +97,7 @@ final class Overload {
       Polling.waitUntil(
           "full buffers",
           ClusterControl.TIMEOUT,
-          () -> getMeanDirtyFraction() >= MIN_DIRTY_FRACTION);
+          () -> getMeanDirtyFraction() >= burst.minDirtyFraction());
       Thread.sleep(burst.stopDelay().toMillis());
       long stopNanos = System.nanoTime();
       outage.run();

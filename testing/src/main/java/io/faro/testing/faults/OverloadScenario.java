@@ -54,6 +54,11 @@ public final class OverloadScenario extends Scenario {
   @Option(names = "--buffer-multiple", description = "A burst's size, in units of all buffers.")
   private int bufferMultiple = 2;
 
+  @Option(
+      names = "--dirty-fraction",
+      description = "The mean at which buffers count as full. Use 0 with disk durability.")
+  private double minDirtyFraction = Overload.MIN_DIRTY_FRACTION;
+
   @Option(names = "--stop-delay", description = "The time from full buffers to the outage.")
   private Duration stopDelay = Duration.ZERO;
 
@@ -70,6 +75,7 @@ public final class OverloadScenario extends Scenario {
             new FaroEngine.Topology(applicationCount, clientCount, clientCount),
             taskCount,
             bufferMultiple,
+            minDirtyFraction,
             stopDelay,
             clientOptions);
     try (BenchCluster cluster =
