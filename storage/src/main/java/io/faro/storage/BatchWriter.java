@@ -29,11 +29,6 @@ final class BatchWriter {
   private static final int WRITES_PER_SECOND = 40;
 
   private static final int MIN_WRITE_BYTES = 64 << 10;
-
-  /**
-   * The size of a huge page. A staging buffer of this size is aligned to it, so that with
-   * transparent huge pages a direct write is one contiguous DMA segment instead of 512.
-   */
   private static final int MAX_WRITE_BYTES = 2 << 20;
 
   /** An upper bound of the header, padding and index bytes of a run that is not indexed yet. */
@@ -181,11 +176,10 @@ final class BatchWriter {
     List<RunDescriptor> descriptors =
         context.lock.call(() -> batch.runs.stream().map(pin -> pin.run().getDescriptor()).toList());
     Segment segment = batch.segment;
-    int alignment = batch.writeBytes == MAX_WRITE_BYTES ? MAX_WRITE_BYTES : ALIGNMENT;
-    ByteBuf staging = context.allocator.directBuffer(batch.writeBytes + alignment);
+    ByteBuf staging = context.allocator.directBuffer(batch.writeBytes + ALIGNMENT);
     try (OpenFile file = segment.disk.io.open(segment.file, Mode.BULK_WRITE);
         SegmentFiles sources = new SegmentFiles(true)) {
-      ByteBuffer aligned = staging.nioBuffer(0, staging.capacity()).alignedSlice(alignment);
+      ByteBuffer aligned = staging.nioBuffer(0, staging.capacity()).alignedSlice(ALIGNMENT);
       SegmentWriter writer =
           new SegmentWriter(
               file, segment.id, batch.startOffset, aligned.slice(0, batch.writeBytes));
