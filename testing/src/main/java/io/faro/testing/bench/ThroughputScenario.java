@@ -45,6 +45,12 @@ public final class ThroughputScenario extends Scenario {
   /** The next run starts when the servers store at most this much of the earlier ones. */
   private static final long MAX_RESIDUAL_BYTES = 100_000_000;
 
+  /**
+   * Servers remove a deleted shuffle's files at their next maintenance tick. Without this pause,
+   * that work would share the disk with the next run (journal/data-path.md).
+   */
+  private static final Duration FILE_REMOVAL_PAUSE = Duration.ofSeconds(1);
+
   private enum Shape {
     LARGE(5_000_000_000L, 200, 4, 3),
     TINY(1_000_000_000L, 2000, 5, 5),
@@ -169,6 +175,7 @@ public final class ThroughputScenario extends Scenario {
             reportMemory(cluster, report);
           }
           report.put("deletion_s", measureDeletion(cluster, engine));
+          Thread.sleep(FILE_REMOVAL_PAUSE.toMillis());
         } else {
           engine.deleteRetainedShuffles();
         }
