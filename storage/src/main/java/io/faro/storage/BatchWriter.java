@@ -65,14 +65,14 @@ final class BatchWriter {
   }
 
   /** Returns the least busy disk that can start a batch of {@code byteCount} bytes, or null. */
-  @Nullable Disk chooseDisk(WriteKind kind, long byteCount) {
+  @Nullable Disk chooseDisk(WriteKind kind, long byteCount, boolean stopping) {
     Disk chosen = null;
     for (Disk disk : disks.getDisks()) {
       int activeCount = 0;
       for (WriteKind active : disk.activeWrites) {
         activeCount += active == kind ? 1 : 0;
       }
-      if (activeCount < kind.getConcurrency(disk.bandwidth.getBytesPerSecond())
+      if (activeCount < kind.getConcurrency(disk.bandwidth.getBytesPerSecond(), stopping)
           && disk.getWritableBytes() >= byteCount
           && (chosen == null || isLessBusy(disk, chosen))) {
         chosen = disk;

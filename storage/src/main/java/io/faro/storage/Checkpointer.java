@@ -73,6 +73,7 @@ final class Checkpointer {
 
   CompletableFuture<Void> stop(long incarnation) {
     stopped = true;
+    flusher.setStopping(true);
     long expectedResumeCount = resumeCount;
     return flusher
         .flush(run -> true)
@@ -89,6 +90,7 @@ final class Checkpointer {
 
   CompletableFuture<Void> resume() {
     stopped = false;
+    flusher.setStopping(false);
     resumeCount++;
     return stopSequence == 0 ? CompletableFuture.completedFuture(null) : write(0);
   }

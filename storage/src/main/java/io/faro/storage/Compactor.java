@@ -116,7 +116,7 @@ final class Compactor {
       }
       byteCount += BatchWriter.getMaxRecordBytes(run);
       if (target == null) {
-        target = writer.chooseDisk(WriteKind.RELOCATION, byteCount);
+        target = writer.chooseDisk(WriteKind.RELOCATION, byteCount, /* stopping= */ false);
         if (target == null) {
           return false;
         }

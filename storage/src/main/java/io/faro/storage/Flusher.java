@@ -33,6 +33,7 @@ final class Flusher {
   private final Set<Run> dueRuns = new LinkedHashSet<>();
   private final Set<Run> syncRuns = new LinkedHashSet<>();
   private long writingBytes;
+  private boolean stopping;
 
   /** Set by a failure that no disk state explains, so that it is not retried in a tight loop. */
   private boolean pausedUntilTick;
@@ -47,6 +48,11 @@ final class Flusher {
   void add(Run run, boolean sync) {
     dirtyRuns.add(run);
     (sync ? syncRuns : waitingRuns).add(run);
+  }
+
+  /** Sets whether a planned stop is in progress, which writes more batches at once. */
+  void setStopping(boolean stopping) {
+    this.stopping = stopping;
   }
 
   void markDue(Run run) {
@@ -151,7 +157,7 @@ final class Flusher {
       return false;
     }
     Run first = queue.iterator().next();
-    Disk disk = writer.chooseDisk(kind, BatchWriter.getMaxRecordBytes(first));
+    Disk disk = writer.chooseDisk(kind, BatchWriter.getMaxRecordBytes(first), stopping);
     if (disk == null) {
       if (!writer.canWrite(first)) {
         StorageException failure =

@@ -7,30 +7,30 @@ enum WriteKind {
   /** A group commit. Appends that arrive during one form the next. */
   SYNC(1, 1),
   /**
-   * Write-behind. With two, one batch is gathered from the buffer while the other is written. A
-   * fast disk needs four, because indexing and gathering take about as long as its writes.
+   * Write-behind. With two, one batch is gathered from the buffer while the other is written. Four
+   * saturate a fast disk, but slow pushes down, so only a planned stop uses them.
    */
   BACKGROUND(2, 4),
   /** Compaction, or moving data off a draining or failed disk. */
   RELOCATION(1, 1);
 
-  /** Below this bandwidth, more concurrent writes would only delay reads and group commits. */
+  /** Below this bandwidth, more concurrent writes would only delay reads. */
   private static final long FAST_DISK_BYTES_PER_SECOND = 512 << 20;
 
-  private final int slowDiskConcurrency;
-  private final int fastDiskConcurrency;
+  private final int concurrency;
+  private final int maxConcurrency;
 
-  WriteKind(int slowDiskConcurrency, int fastDiskConcurrency) {
-    this.slowDiskConcurrency = slowDiskConcurrency;
-    this.fastDiskConcurrency = fastDiskConcurrency;
+  WriteKind(int concurrency, int maxConcurrency) {
+    this.concurrency = concurrency;
+    this.maxConcurrency = maxConcurrency;
   }
 
   /** Returns how many batches of this kind a disk of {@code bytesPerSecond} writes at once. */
-  int getConcurrency(long bytesPerSecond) {
-    return bytesPerSecond < FAST_DISK_BYTES_PER_SECOND ? slowDiskConcurrency : fastDiskConcurrency;
+  int getConcurrency(long bytesPerSecond, boolean stopping) {
+    return stopping && bytesPerSecond >= FAST_DISK_BYTES_PER_SECOND ? maxConcurrency : concurrency;
   }
 
   static int getTotalConcurrency() {
-    return Arrays.stream(values()).mapToInt(kind -> kind.fastDiskConcurrency).sum();
+    return Arrays.stream(values()).mapToInt(kind -> kind.maxConcurrency).sum();
   }
 }

@@ -8,11 +8,12 @@ import org.junit.jupiter.api.Test;
 
 class FlushTest extends StoreFixture {
   @Test
-  void onlyFastDisksWriteMoreThanTwoBackgroundBatches() {
-    assertThat(WriteKind.BACKGROUND.getConcurrency(5 << 20)).isEqualTo(2);
-    assertThat(WriteKind.BACKGROUND.getConcurrency(250_000_000)).isEqualTo(2);
-    assertThat(WriteKind.BACKGROUND.getConcurrency(2_000_000_000)).isEqualTo(4);
-    assertThat(WriteKind.SYNC.getConcurrency(2_000_000_000)).isEqualTo(1);
+  void onlyPlannedStopOnFastDiskWritesMoreThanTwoBatches() {
+    assertThat(WriteKind.BACKGROUND.getConcurrency(5 << 20, true)).isEqualTo(2);
+    assertThat(WriteKind.BACKGROUND.getConcurrency(250_000_000, true)).isEqualTo(2);
+    assertThat(WriteKind.BACKGROUND.getConcurrency(2_000_000_000, true)).isEqualTo(4);
+    assertThat(WriteKind.BACKGROUND.getConcurrency(2_000_000_000, false)).isEqualTo(2);
+    assertThat(WriteKind.SYNC.getConcurrency(2_000_000_000, true)).isEqualTo(1);
   }
 
   /** The bandwidth estimate grows during the test, and with it the write size, up to 2 MiB. */
