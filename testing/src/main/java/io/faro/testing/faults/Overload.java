@@ -8,6 +8,7 @@ import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.FleetSampler;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.history.AcknowledgementTap;
+import io.faro.testing.history.PushedBlock;
 import io.faro.testing.history.StopEffect;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobRecord;
@@ -68,6 +69,7 @@ final class Overload {
   private final BenchCluster cluster;
   private final List<JobRecord> jobs = new ArrayList<>();
   private final List<StopEffect> effects = new ArrayList<>();
+  private long unsavedBlockCount;
 
   Overload(BenchCluster cluster) {
     this.cluster = cluster;
@@ -103,13 +105,10 @@ final class Overload {
       outage.run();
       long returnNanos = System.nanoTime();
       List<JobRecord> burstJobs = runs.stream().map(CompletableFuture::join).toList();
+      List<PushedBlock> blocks = Objects.requireNonNull(tap.get()).listPushedBlocks();
+      unsavedBlockCount += blocks.stream().filter(block -> block.savedNanos().isEmpty()).count();
       StopEffect effect =
-          StopEffect.measureStop(
-              Objects.requireNonNull(tap.get()).listPushedBlocks(),
-              serverIds,
-              stopNanos,
-              returnNanos,
-              System.nanoTime());
+          StopEffect.measureStop(blocks, serverIds, stopNanos, returnNanos, System.nanoTime());
       LOG.info(
           "Stop of {} after {} ms for {} ms: {}; the clients report a redirect of {} s",
           servers,
@@ -138,6 +137,7 @@ final class Overload {
                     .put("overload_max_write_redirect_s", statistics.maxWriteRedirectSeconds())
                     .requireAtMost(Report.PROMISED_REDIRECT_SECONDS));
     if (!effects.isEmpty()) {
+      report.put("overload_unsaved_blocks", unsavedBlockCount).requireAtMost(0);
       report
           .put("overload_max_wire_redirect_s", findMaximum(StopEffect::redirectSeconds))
           .requireAtMost(Report.PROMISED_REDIRECT_SECONDS);

@@ -46,6 +46,7 @@ public final class AcknowledgementTap extends ForwardingNetwork {
     final Set<Integer> serverIds = new TreeSet<>();
     final Map<Integer, Long> firstSendNanosByServerId = new HashMap<>();
     OptionalLong savedNanos = OptionalLong.empty();
+    boolean pushedSinceSaved;
     int byteCount;
     boolean synced;
   }
@@ -132,7 +133,7 @@ public final class AcknowledgementTap extends ForwardingNetwork {
                 .computeIfAbsent(id, key -> new Block());
         block.byteCount = BlockFormat.getPayloadLength(payload, offset);
         // A writer repeats a block whose earlier acknowledgements it no longer trusts.
-        block.savedNanos = OptionalLong.empty();
+        block.pushedSinceSaved = true;
         block.firstSendNanosByServerId.putIfAbsent(serverId, nowNanos);
         if (slice.getForwardServerId() != 0) {
           block.firstSendNanosByServerId.putIfAbsent(slice.getForwardServerId(), nowNanos);
@@ -153,8 +154,9 @@ public final class AcknowledgementTap extends ForwardingNetwork {
         if (response.getForwardedSliceIndexesList().contains(sent.sliceIndex())) {
           sent.block().serverIds.add(sent.forwardServerId());
         }
-        if (sent.block().savedNanos.isEmpty()
+        if (sent.block().pushedSinceSaved
             && (sent.block().synced || sent.block().serverIds.size() >= 2)) {
+          sent.block().pushedSinceSaved = false;
           sent.block().savedNanos = OptionalLong.of(nanoClock.getAsLong());
         }
       }

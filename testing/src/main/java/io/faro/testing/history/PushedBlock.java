@@ -9,8 +9,8 @@ import java.util.OptionalLong;
  * When a block was sent and saved, as an {@link AcknowledgementTap} observed it.
  *
  * @param firstSendNanosByServerId includes refused pushes, and the targets of forwards
- * @param savedNanos the first acknowledgement after the last push with which the block had a disk
- *     copy or two memory copies
+ * @param savedNanos when the block first had a disk copy or two memory copies. If it was pushed
+ *     again after that, the next acknowledgement, if there is one, replaces this time.
  */
 public record PushedBlock(
     ShuffleKey shuffle,
