@@ -249,6 +249,9 @@ final class PushService {
     public void onPayload(ByteBuf payload) {
       try {
         AppendResult result = appendPayload(payload);
+        if (call.getRequest().getRedirected()) {
+          result.prioritizeSync().run();
+        }
         PushResponse.Builder response = recordSlices(result);
         int byteCount = payload.readableBytes();
         // A forward retains the payload, which stays within the budget through the reservation.

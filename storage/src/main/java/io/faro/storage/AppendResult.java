@@ -8,8 +8,10 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param slices one element for each slice, in order
  * @param synced completes when a sync append is on disk; already complete for any other
+ * @param prioritizeSync moves a sync append ahead of the others that wait for a disk
  */
-public record AppendResult(List<SliceResult> slices, CompletableFuture<Void> synced) {
+public record AppendResult(
+    List<SliceResult> slices, CompletableFuture<Void> synced, Runnable prioritizeSync) {
   /**
    * The outcome for one slice.
    *

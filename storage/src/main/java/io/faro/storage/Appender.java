@@ -94,7 +94,9 @@ final class Appender {
       results.add(new SliceResult(false, group.storedBytes));
     }
     return new AppendResult(
-        results, sync ? flusher.getFlushFuture(syncRuns) : CompletableFuture.completedFuture(null));
+        results,
+        sync ? flusher.getFlushFuture(syncRuns) : CompletableFuture.completedFuture(null),
+        () -> context.lock.run(() -> syncRuns.forEach(flusher::prioritizeSync)));
   }
 
   private Run addToRun(Group group, RunSummary summary, boolean sync) {

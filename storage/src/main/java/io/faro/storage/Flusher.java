@@ -32,6 +32,7 @@ final class Flusher {
   private final Set<Run> waitingRuns = new LinkedHashSet<>();
   private final Set<Run> dueRuns = new LinkedHashSet<>();
   private final Set<Run> syncRuns = new LinkedHashSet<>();
+  private final Set<Run> prioritySyncRuns = new LinkedHashSet<>();
   private long writingBytes;
   private boolean stopping;
 
@@ -61,12 +62,19 @@ final class Flusher {
     }
   }
 
+  void prioritizeSync(Run run) {
+    if (syncRuns.remove(run)) {
+      prioritySyncRuns.add(run);
+    }
+  }
+
   /** Forgets a deleted run. Whoever waits for it has nothing left to wait for. */
   void remove(Run run) {
     if (dirtyRuns.remove(run)) {
       waitingRuns.remove(run);
       dueRuns.remove(run);
       syncRuns.remove(run);
+      prioritySyncRuns.remove(run);
       notifyWaiters(run, null);
     }
   }
@@ -122,7 +130,10 @@ final class Flusher {
       if (dueRuns.isEmpty() && buffer.getDirtyBytes() - writingBytes > getDirtyLimit()) {
         promoteLargest();
       }
-      started = startBatch(WriteKind.SYNC, syncRuns) || startBatch(WriteKind.BACKGROUND, dueRuns);
+      started =
+          startBatch(WriteKind.SYNC, prioritySyncRuns)
+              || startBatch(WriteKind.SYNC, syncRuns)
+              || startBatch(WriteKind.BACKGROUND, dueRuns);
     }
   }
 

@@ -139,6 +139,26 @@ class AppendTest extends StoreFixture {
   }
 
   @Test
+  void commitsAPrioritizedSyncAppendBeforeAnEarlierOne() {
+    directories = List.of(firstDisk);
+    open();
+    files.setFault(firstDisk, Fault.FLUSH_BLOCKED);
+    List<AppendResult> results = new ArrayList<>();
+    for (int shuffleId = 0; shuffleId < 3; shuffleId++) {
+      ShuffleKey shuffle = new ShuffleKey(7, shuffleId);
+      results.add(append(shuffle, getPlacement(shuffle), Block.listOfAttempt(0, 1, 76), true));
+    }
+
+    results.get(2).prioritizeSync().run();
+    CompletableFuture<Boolean> overtook =
+        results.get(1).synced().thenApply(ignored -> files.segmentSyncCount.get() == 3);
+    files.clearFaults();
+
+    assertThat(overtook.join()).isTrue();
+    results.get(2).synced().join();
+  }
+
+  @Test
   void keepsTheSingleCopyMarkUntilItIsClearedForTheLatestVersion() {
     open();
     append(SHUFFLE, getPlacement(SHUFFLE), Block.listOfAttempt(0, 1, 76), true).synced().join();

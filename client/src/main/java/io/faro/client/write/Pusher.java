@@ -35,6 +35,7 @@ public final class Pusher implements PushQueue.Listener {
    */
   private static final Duration MAX_ACKNOWLEDGEMENT_SILENCE = Duration.ofMillis(250);
 
+  private static final Duration EARLIER_SERVER_PROBE_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_CORRUPT_PUSHES = 5;
 
   /** A redirect of this age may use more than three servers, to meet its limit of 5 s. */
@@ -140,6 +141,7 @@ public final class Pusher implements PushQueue.Listener {
   private void recordAcknowledgement(Slice.Copy copy) {
     Slice slice = copy.slice;
     copy.acknowledged = true;
+    slice.earlierLinks.add(copy.link);
     slice.acknowledgementNanos = copy.link.getLastResponseNanos();
     context
         .listener()
@@ -343,6 +345,7 @@ public final class Pusher implements PushQueue.Listener {
       return;
     }
     retryBlockedSlices();
+    List.copyOf(assignedSlices).forEach(this::checkEarlierServers);
     if (queues.isAnyDelaying()) {
       assignedSlices.forEach(this::bypassStalledServers);
     }
@@ -351,6 +354,23 @@ public final class Pusher implements PushQueue.Listener {
       lastTimeoutCheckNanos = context.getNanos();
       List.copyOf(assignedSlices).forEach(this::checkTimeout);
       window.updateNextPending().forEach(this::checkTimeout);
+    }
+  }
+
+  /**
+   * Redirects a slice at once when a server that acknowledged it, or that it has bypassed, stops.
+   * No request of the slice would fail, so it would keep waiting in an ordinary queue.
+   */
+  private void checkEarlierServers(Slice slice) {
+    for (ServerLink link : slice.earlierLinks) {
+      if (link.hasFailed()) {
+        markRedirected(slice, context.getNanos());
+      } else if (context.hasElapsed(link.getLastResponseNanos(), EARLIER_SERVER_PROBE_INTERVAL)) {
+        link.probe();
+      }
+    }
+    if (slice.copies.stream().anyMatch(Slice.Copy::isStale)) {
+      advanceSlice(slice);
     }
   }
 
@@ -368,6 +388,7 @@ public final class Pusher implements PushQueue.Listener {
 
   private void cancelCopy(Slice.Copy copy) {
     copy.slice.copies.remove(copy);
+    copy.slice.earlierLinks.add(copy.link);
     queues.remove(copy);
   }
 

@@ -28,6 +28,9 @@ final class Slice {
   /** The copies that are queued, sent or acknowledged. */
   final List<Copy> copies = new ArrayList<>(2);
 
+  /** The servers that have acknowledged a copy, or whose queue a copy has left. */
+  final List<ServerLink> earlierLinks = new ArrayList<>(2);
+
   GroupPlacement placement;
   WaitCause waitCause = WaitCause.PUSH;
   long progressNanos;

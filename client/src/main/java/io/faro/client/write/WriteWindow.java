@@ -88,9 +88,9 @@ final class WriteWindow {
     slice.progressNanos = Math.max(slice.progressNanos, lastSaveNanos);
   }
 
-  /** An idle or blocked application has a window of one full push. */
+  /** An idle or blocked application has a window of half a push, the largest slice. */
   private long getLimitBytes() {
-    return context.settings().maxPushBytes() + (long) getRecentlySavedBytes(context.getNanos());
+    return context.settings().maxPushBytes() / 2 + (long) getRecentlySavedBytes(context.getNanos());
   }
 
   private double getRecentlySavedBytes(long nowNanos) {

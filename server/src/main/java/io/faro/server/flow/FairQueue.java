@@ -10,16 +10,16 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests that wait for memory. The application that uses the least memory is served first, and
- * each application's requests in arrival order. Not thread-safe.
+ * Requests that wait for memory. The application with the lowest rank is served first, and each
+ * application's requests in arrival order. Not thread-safe.
  */
 final class FairQueue<T> {
   private final Map<Long, ArrayDeque<T>> queuesByApplication = new LinkedHashMap<>();
-  private final LongUnaryOperator usedBytesByApplication;
+  private final LongUnaryOperator rankByApplication;
   private int size;
 
-  FairQueue(LongUnaryOperator usedBytesByApplication) {
-    this.usedBytesByApplication = usedBytesByApplication;
+  FairQueue(LongUnaryOperator rankByApplication) {
+    this.rankByApplication = rankByApplication;
   }
 
   void add(long applicationId, T request) {
@@ -34,8 +34,8 @@ final class FairQueue<T> {
   /** Returns whether a new request of {@code applicationId} would be the next to be served. */
   boolean isFirst(long applicationId) {
     return size == 0
-        || usedBytesByApplication.applyAsLong(applicationId)
-            < usedBytesByApplication.applyAsLong(findNextApplication());
+        || rankByApplication.applyAsLong(applicationId)
+            < rankByApplication.applyAsLong(findNextApplication());
   }
 
   /** Removes and returns the next request if {@code admission} accepts it. */
@@ -50,7 +50,7 @@ final class FairQueue<T> {
     }
     T request = queue.removeFirst();
     size--;
-    // Reinsertion gives round robin among applications with equal usage.
+    // Reinsertion gives round robin among applications with equal ranks.
     queuesByApplication.remove(applicationId);
     if (!queue.isEmpty()) {
       queuesByApplication.put(applicationId, queue);
@@ -71,11 +71,11 @@ final class FairQueue<T> {
 
   private long findNextApplication() {
     long nextId = 0;
-    long leastBytes = Long.MAX_VALUE;
+    long lowestRank = Long.MAX_VALUE;
     for (long applicationId : queuesByApplication.keySet()) {
-      long usedBytes = usedBytesByApplication.applyAsLong(applicationId);
-      if (usedBytes < leastBytes) {
-        leastBytes = usedBytes;
+      long rank = rankByApplication.applyAsLong(applicationId);
+      if (rank < lowestRank) {
+        lowestRank = rank;
         nextId = applicationId;
       }
     }

@@ -21,4 +21,13 @@ public record Headroom(int shareFactor, long reserveBytes) {
         ? shareBytes / URGENT_FACTOR
         : Math.max(shareBytes, Math.min(reserveBytes, RESERVE_FACTOR * usedBytes));
   }
+
+  /**
+   * Returns an application's position among those that wait; the lowest goes first. All that are
+   * too large for the reserve have the same, and take turns. Ordered by usage, one whose data is
+   * flushed late would starve.
+   */
+  long getRank(long usedBytes) {
+    return reserveBytes == 0 ? usedBytes : Math.min(usedBytes, reserveBytes / RESERVE_FACTOR);
+  }
 }

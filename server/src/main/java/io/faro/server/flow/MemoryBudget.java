@@ -33,8 +33,8 @@ public final class MemoryBudget {
   private final Pool pool;
   private final Headroom headroom;
   private final Duration maxWait;
-  private final FairQueue<Waiter> waiters = new FairQueue<>(this::getUsedBytes);
-  private final FairQueue<Waiter> urgentWaiters = new FairQueue<>(this::getUsedBytes);
+  private final FairQueue<Waiter> waiters = new FairQueue<>(this::getRank);
+  private final FairQueue<Waiter> urgentWaiters = new FairQueue<>(this::getRank);
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
   private long reservedBytes;
@@ -186,6 +186,10 @@ public final class MemoryBudget {
     long remainingBytes = pool.getFreeBytes() - reservedBytes - byteCount;
     return (urgent || urgentWaiters.size() == 0)
         && remainingBytes >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent);
+  }
+
+  private long getRank(long applicationId) {
+    return headroom.getRank(getUsedBytes(applicationId));
   }
 
   private long getUsedBytes(long applicationId) {

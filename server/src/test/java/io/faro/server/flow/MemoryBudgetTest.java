@@ -70,6 +70,21 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void largeApplicationsTakeTurnsWhileTheLargestOneIsNotFlushed() {
+    budget.tryReserve(1, 100L * MIB, false);
+    for (int writer = 0; writer < 1_000; writer++) {
+      request(2 + writer % 4);
+    }
+    CompletableFuture<Reservation> ofLargest = request(1);
+
+    for (int flushCount = 0; flushCount < 5; flushCount++) {
+      granted.removeFirst().release();
+    }
+
+    assertThat(ofLargest).isCompleted();
+  }
+
+  @Test
   void servesAnUrgentRequestBeforeEarlierOnes() {
     Reservation all = budget.tryReserve(1, 256L * MIB, false);
     CompletableFuture<Reservation> ordinary = request(2);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class RedirectCreditTest extends ClientTestBase {
@@ -43,6 +44,29 @@ class RedirectCreditTest extends ClientTestBase {
     assertThat(getServer(1).pushes)
         .singleElement()
         .matches(push -> push.getCreditId() != 0 && push.getSlicesCount() == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void redirectsAWaitingSliceWhenAServerThatAcknowledgedOrRefusedItStops(
+      boolean acknowledges, boolean planned) {
+    startCluster(3);
+    grantOnlyRedirectedCredits(getServer(3));
+    grantOnlyRedirectedCredits(getServer(2));
+    if (!acknowledges) {
+      getServer(1).requireCredits();
+    }
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofSeconds(3));
+    assertThat(commit).isNotDone();
+
+    if (planned) {
+      getServer(1).drain();
+    } else {
+      isolateServer(1);
+    }
+
+    await(commit, Duration.ofSeconds(3));
   }
 
   private static void grantOnlyRedirectedCredits(ScriptedServer server) {
