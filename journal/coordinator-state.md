@@ -55,3 +55,24 @@ coordinator runs for weeks, and the flag's cost for TLS handshakes after a failo
 A later profile of the restart, on a loaded machine, found no cheap fix either. Of 1.6 cores, the I/O threads of the
 three processes took 0.49, the C2 compiler 0.39, the leader's logic 0.29 and Ratis 0.25. The upgrade controller was 10% of
 the leader's Java samples, and inventories were 24%.
+
+### Inlining boundaries
+
+In a profile of the first 9 s of the restart, JIT compilation was 47% of the three processes' samples, and 62% of each
+follower's. The I/O threads were 22% and the leader's logic 12%. The presumed reason is that the upgrade takes branches that
+compiled code had left out, so each large method that inlined one is compiled again.
+
+`--duration 80s`, three rounds. The four variants of a round ran at once, each on 8 cores of an otherwise idle machine.
+
+| Variant | Steady cores | Cores during the restart | Its register p99, ms |
+|---|---|---|---|
+| Before | 0.71, 0.68, 0.65 | 1.45, 1.44, 1.51 | 32, 29, 34 |
+| **`dontinline` for the coordinator's and Ratis's classes** | 0.66, 0.65, 0.63 | 1.09, 1.09, 1.13 | 28, 41, 42 |
+| Also for Protobuf messages, futures and streams | 0.67, 0.64, 0.64 | 1.24, 1.06, 1.15 | 30, 26, 30 |
+| `-XX:TieredStopAtLevel=1` | 0.65, 0.65, 0.62 | 0.94, 0.90, 0.89 | 30, 23, 23 |
+
+I expected the boundaries to meet the target with `--duration 4m`, where one earlier run without them had taken 1.17. They did
+not: three concurrent runs took 1.35, 1.31 and 1.40, and one without them 1.39, with a p99 of 66, 53 and 53 ms against 34.
+That host was short of CPU (its virtual CPUs waited 314 s in all, against 3 to 58 s above), so the gain is established only for
+processes that are two minutes old. **The target is still missed, and the bottleneck is C2.** A coordinator that has
+already run an upgrade was not measured.

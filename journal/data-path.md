@@ -1,7 +1,7 @@
 # The CPU cost of the data path
 
 The targets are 1.5 server CPU-s/GB for `bin/faro-bench throughput --shape large` and 2.5 for
-`--shape tiny`. **Both are missed, at 4.7 and 8.6.** This note has the roofline, the
+`--shape tiny`. **Both are missed, at 4.3 and 8.6.** This note has the roofline, the
 profiles, the changes and the failed attempts. Earlier gains are in
 [storage-performance.md](storage-performance.md) and [transport.md](transport.md).
 
@@ -31,15 +31,27 @@ busier in the third and fourth pair. No run had a wrong answer or a failed job.
 | | Job time, ms | 14.3, 13.1, 18.0, 21.7 | 12.4, 14.5, 12.6, 19.0 |
 
 At the median, `large` takes 11% less server CPU and 12% less client CPU, though the ranges overlap. `tiny` jobs are
-21% shorter at the same CPU cost. **`large` with the final flush is slower in all eight pairs, by 11% at the median, and
-the cause was not found.** The disk limits that rate: two copies are 89 to 110% of `dd`, so write size and queue depth
-were left alone. An untested guess is the pause between runs, which differs between the two versions of the scenario and
-lets the host drain its write cache. The first three changes below gave 1.21, 1.04 and 1.11 against 1.28, 1.15 and 0.99.
+21% shorter at the same CPU cost. `large` with the final flush is slower in all eight pairs, by 11% at the median;
+the cause was [the scenario](#the-pause-between-runs). The disk limits that rate: two copies are 89 to 110% of `dd`, so write size and queue depth
+were left alone. The first three changes below gave 1.21, 1.04 and 1.11 against 1.28, 1.15 and 0.99.
 
 Release 0.1.0 (`64e59f7`) against `527a760`, alternately, `large`: 1.35, 1.05 and 1.04 GB/s against 1.11, 1.01 and 0.96, so
 again slower in each pair. Server CPU-s/GB were 4.79, 4.75 and 4.75 against 4.47, 4.39 and 4.17; the client's 3.71, 3.63 and
-3.43 against 3.15, 3.21 and 3.12. Both commits slowed from run to run, and the newer one always ran second, so a disk that
-slows under sustained writes may explain part of the gap. The opposite order was not run.
+3.43 against 3.15, 3.21 and 3.12. 
+### The pause between runs
+
+The guess was the order of execution, because the newer commit had always run second. Four rounds in a Latin square, on one
+instance of A, refuted it. GB/s of `large` with the final flush:
+
+| Product | Wait for the previous run's deletion | Rounds 1 to 4 | Median |
+|---|---|---|---|
+| Release 0.1.0 | Through heartbeats | 1.11, 1.26, 1.22, 1.28 | 1.24 |
+| `59085fc` with the earlier flush | Polls the servers | 1.22, 1.03, 0.99, 1.06 | 1.04 |
+| The same | Through heartbeats | 1.28, 1.29, 1.40, 1.21 | 1.29 |
+
+The scenario had changed to polling in order to time the deletion. A server reports a shuffle's bytes as gone at once, and
+removes its files at the next maintenance tick, so the next run shared the disk with the removal of 10 GB. The heartbeat's delay had
+hidden that. The scenario now pauses for 1 s, and gave 1.26, 1.27 and 1.19. The product had not regressed.
 
 ## Changes
 

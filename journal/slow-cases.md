@@ -39,12 +39,22 @@ alternated, three executions each. Each entry is one run after a warm-up.
 | 300 applications | 1.9, 1.8, 2.8 ms | 23, 22, 33 | 46 | 28 |
 | 3,000 applications | 2.9, 2.5, 4.1 ms | 67, 63, 96 | 68 | 70 |
 
-Server CPU for each byte grew in all three. The causes were not profiled. The large cases had one warm-up run and the small
-ones 6 to 10, so JIT compilation is one candidate; the idle cost of 10 times the connections is another.
+Server CPU for each byte grew in all three. The large cases had one warm-up run and the small ones 6 to 10, and that was
+the cause for the two that were measured again, with the same amount of warm-up work at both sizes. These ran alternately on 12 shared cores, with
+a profiler. The applications had `--clients 1`, which keeps the load process below 20,000 descriptors.
+
+| Case | Warm-up runs | Server CPU-s/GB | Server CPU-s of successive runs, in the first execution |
+|---|---|---|---|
+| 20,000 partitions | 20 | 57, 52, 43 | |
+| 200,000 partitions | 2 | 42, 46, 47 | 83, 33, 21, 18 |
+| 250 applications | 50 | 37, 39, 36 | |
+| 2,500 applications | 5 | 40, 46, 36 | 63, 30, 20, 11, 12, 11, 10 |
+
+The second run, which had been the measured one, costs two to three times as much as a late one. With 200,000 partitions, the
+compiler's share of successive 10 s profiles was 54%, 41%, 25%, 9% and 2%. The 40 million blocks were not measured again.
 
 Later, at `527a760`, the servers were profiled with 200,000 partitions: socket writes 23%, `epoll_wait` 12%, socket reads 9%,
-copies of blocks 9%, JIT 6%, and the search under 2%. So the cost is one request for each partition; that does not explain why
-it exceeds the cost with 20,000. A profile with 3,000 applications failed: in the later runs, the one load process ran out of
+copies of blocks 9%, JIT 6%, and the search under 2%. So the cost is one request for each partition. A profile with 3,000 applications failed: in the later runs, the one load process ran out of
 file descriptors, with a connection from each application to each server.
 
 | `large-buffer` | Write, s | Dirty, GB | Stop, s | Recovery after the stop, s | After SIGKILL, s | Read, s |
@@ -52,8 +62,8 @@ file descriptors, with a connection from each application to each server.
 | 10 GiB, 3.2 GB | 10.5, 3.0, 3.0 | 2.93 | 1.38, 1.42, 1.50 | 0.89, 0.75, 0.74 | 0.81, 0.70, 0.75 | 3.7, 3.5, 3.2 |
 | 100 GiB, 32 GB | 22.4, 22.6 | 30.5, 29.7 | 23.7, 29.5 | 0.84, 0.92 | 0.86, 0.92 | 24.2, 25.5 |
 
-The first of three executions with 32 GB exceeded its 110 s limit and gave no figures; the others took 78 and 85 s in all.
-The cause is unknown; the first small execution also wrote 3.5 times as slowly, which suggests first use of memory. Four
+The first of three executions with 32 GB exceeded the 110 s limit of the script that ran them, and gave no figures; the others
+took 78 and 85 s in all. [planned-stop-flush.md](planned-stop-flush.md) has the cause, and later changes. Four
 parallel direct `dd` writers of 6.4 GB in all reached 1.8 to 2.9 GB/s, with a median of 2.5.
 
 One more run, on another machine of the same type, separated the stop's parts: 26.1 GB were flushed in 18.3 s, at a steady
