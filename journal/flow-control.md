@@ -68,5 +68,76 @@ The audit found two more things ([audit.md](audit.md)). Priority was not strict:
 flush freed whenever the first redirected request did not fit, and a small backlog took 7.0 s. No ordinary push is now
 admitted while a redirected one waits; in a trial, the longest of seven stops then took 3.7 s. And with the default write
 buffers, stopping one overloaded server in six took 13 to 20 s before that fix and 8.5 s after it. With 4 MiB write buffers, the longest
-of 17 stops took 5.4 s. That remains. The backlog is in the writers, so the remedy
-would be there: an attempt's unsaved bytes would start small and grow only while its pushes are saved promptly.
+of 17 stops took 5.4 s.
+
+## Four causes of slow redirects
+
+I blamed the size of the backlog. That was one cause of four. All runs here use 6 servers with 32 MiB buffers and 6 MiB/s
+disks, and a burst of 8 applications on 2 clients. One server stops.
+
+**Unused credits.** With a first window, a stop that redirected only 31 MiB still took 10 s. Sampling a server every half
+second showed 16 of its 32 MiB reserved and its disk idle. A copy that moved to another server left its credit request
+behind, and the credit then held its space for 2 s. The counter of expired credits had shown this all along. A client now
+returns such a credit with an empty push, which servers of 0.1.0 already accept.
+
+**The backlog.** Every sealed slice had servers, up to 16 MiB for each attempt and as much again at its commit. A limit on
+`isWritable`, my earlier proposal, would not have helped: the commit seals everything at once. The limit is therefore in the
+pusher. It is a floor plus the saved bytes with an exponential decay, so the assigned bytes follow the fleet's rate.
+
+`faults --seed 7002 --kinds restart_under_overload,power_loss_under_overload --duration 150s`, nine stops, one run each:
+
+| Client | Longest redirect, by the client's clock | Most redirected by one stop |
+|---|---|---|
+| Before | 18.7 s | |
+| Window only (2 pushes, 0.5 s) | 7.1 s; 10.4 and 10.7 s in two shorter runs | 58 MiB |
+| Returned credits only | 11.2 s | 173 MiB |
+| Both | 3.6 s | 53 MiB |
+
+The first row is twice the 8.5 s that the audit had found in two stops. Twelve or thirteen planned stops of each variant:
+
+| Floor | Decay | Takes back unsent slices when it shrinks | Longest redirect | `disk` job on 20 slow disks, nothing taken back (11.4 s without a window) |
+|---|---|---|---|---|
+| 4 MiB | 0.5 s | No | 3.2 s | |
+| 2 MiB | 0.5 s | Yes | 2.9 s | 10.7 s |
+| 2 MiB | 0.25 s | Yes | 1.3 s | 12.1 s |
+
+Taking slices back gained nothing measurable, and would have let an assigned slice escape the redirect clock, so it was
+removed. The decay is 0.5 s, because a slow `fsync` must not close the window. The floor later became one slice, 1 MiB: the
+floors of 128 writers had exceeded all buffers. The window replaced the shared limit of 16 pushes. That limit had still
+allowed one push to each server, which is no limit with 400 servers.
+
+**The client's clock hid the third cause.** The audit timed the same redirects on the wire, and found up to 11.5 s where
+the client reported 1.9 s. A slice whose *acknowledged* copy was on the stopped server had no request that could fail. It
+waited in the other server's ordinary queue, and its clock started afterwards. A waiting slice now probes the servers that
+it has used, and is redirected when one fails.
+
+**Starvation.** Least usage first let one application wait 33 s for a credit. The likely reason is that the flusher takes the
+largest runs, so an application with many small ones stays the largest user. Applications that are too large for the reserve
+now take turns. Ageing was rejected on paper: the oldest request would always be that of the application with the most
+writers, and an age for each application would put small jobs behind a whole round.
+
+`overload`, on the wire, three to nine stops for each row:
+
+| After the window and returned credits | Longest redirect | Longest time without a saved block in one application |
+|---|---|---|
+| | 11.5 s | 6.2 s |
+| And probes of earlier servers | 3.5 s, and one false 19.7 s ([audit.md](audit.md)) | 8.8 s |
+| And turns | 3.0 s | 4.6 s |
+| `disk` durability, 1 MiB floor | 5.7 s | 3.1 s |
+| And redirected appends are synced first | 4.0 s | 4.8 s |
+
+**The window does not make an overload shorter.** A block outside it waits for the disks, with or without a stop. What a stop
+adds to the burst fell from 8 or 9 s to between 2 and 4 s, about the share of the stopped disk.
+
+### A saturated uplink
+
+The 401 servers' 5.9 s came before any stop, and I suspected the load machines' uplinks. Limiting the loopback interface of
+a private network namespace to 2 Gbit/s gave the same symptom on one machine:
+`upgrade --servers 20 --period 20s --warm-up 20s --max-waves 1 --restart-delay 10s --burst-size 75m`, on 6 cores.
+
+| Client | Longest redirect | Added p99 | Added maximum |
+|---|---|---|---|
+| Before | 6.8, 4.5, 4.7 s | 1.9, 2.2, 2.5 s | 7.3, 8.2, 7.5 s |
+| Returned credits and a window (2 MiB, 0.5 s) | 2.8, 3.3, 3.4 s | 1.0, 1.2, 1.5 s | 1.2, 2.6, 2.2 s |
+
+This does not show that it was the cause on 401 machines.
