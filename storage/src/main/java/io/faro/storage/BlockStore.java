@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -114,6 +115,9 @@ public interface BlockStore extends AutoCloseable {
 
   /** As {@link #flush}, for every shuffle. */
   CompletableFuture<Void> flushAll();
+
+  /** As {@link #flush}, for every shuffle of {@code applicationIds}. */
+  CompletableFuture<Void> flushApplications(Set<Long> applicationIds);
 
   /**
    * Rejects later appends, flushes, and writes a checkpoint that names {@code incarnation}. Reads

@@ -14,6 +14,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -205,6 +206,12 @@ public final class LocalBlockStore implements BlockStore {
   public CompletableFuture<Void> flushAll() {
     lock.run(compactor::postponeCompaction);
     return callAsync(() -> flusher.flush(run -> true));
+  }
+
+  @Override
+  public CompletableFuture<Void> flushApplications(Set<Long> applicationIds) {
+    return callAsync(
+        () -> flusher.flush(run -> applicationIds.contains(run.group.shuffle.key.applicationId())));
   }
 
   @Override

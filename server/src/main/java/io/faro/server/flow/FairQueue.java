@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,14 @@ final class FairQueue<T> {
       queuesByApplication.put(applicationId, queue);
     }
     return request;
+  }
+
+  /** Returns the applications whose next request matches {@code filter}. */
+  Set<Long> findApplications(Predicate<T> filter) {
+    return queuesByApplication.entrySet().stream()
+        .filter(entry -> filter.test(entry.getValue().getFirst()))
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 
   /** Removes and returns the requests that match {@code filter}. */

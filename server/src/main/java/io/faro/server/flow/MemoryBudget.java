@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -149,6 +150,12 @@ public final class MemoryBudget {
             nowNanos - waiter.startNanos >= maxWait.toNanos() || !waiter.isNeeded.getAsBoolean(),
         newUnavailableException("no memory became free within " + maxWait.toMillis() + " ms"));
     serveWaiters();
+  }
+
+  /** Returns the applications with a request that is not urgent and has waited {@code minWait}. */
+  public synchronized Set<Long> findWaitingApplications(Duration minWait) {
+    long nowNanos = platform.getNanoTime();
+    return waiters.findApplications(waiter -> nowNanos - waiter.startNanos >= minWait.toNanos());
   }
 
   /** Fails every waiting request with {@code failure}. */
