@@ -116,6 +116,10 @@ largest runs, so an application with many small ones stays the largest user. App
 now take turns. Ageing was rejected on paper: the oldest request would always be that of the application with the most
 writers, and an age for each application would put small jobs behind a whole round.
 
+With 64 applications, one still saved nothing for 22 to 32 s: some other application had always just been flushed, and
+counted as small. The server now flushes the data of an application that has waited 1 s. That gave 11 s without a stop and
+17 to 18 s with one. One slice of each of their 128 windows takes the disks 8.5 s.
+
 `overload`, on the wire, three to nine stops for each row:
 
 | After the window and returned credits | Longest redirect | Longest time without a saved block in one application |
@@ -128,6 +132,22 @@ writers, and an age for each application would put small jobs behind a whole rou
 
 **The window does not make an overload shorter.** A block outside it waits for the disks, with or without a stop. What a stop
 adds to the burst fell from 8 or 9 s to between 2 and 4 s, about the share of the stopped disk.
+
+### What it costs
+
+`1d3ebd1` against `6f3b31e`, alternately on 32 cores:
+
+| | Before | After |
+|---|---|---|
+| `upgrade`, added p99 | 0.048, 0.074, 0.047 s | 0.049, 0.050, 0.375 s |
+| `upgrade`, duration | 60, 53, 58 s | 60, 66, 70 s |
+| `small`, job time | 12.9, 12.8, 12.6 ms | 13.5, 12.8, 12.0 ms |
+| `tiny`, job time | 1.74, 1.57, 1.48 s | 1.52, 1.49, 1.55 s |
+
+The host withheld 595 CPU-seconds from the last run, and at most 36 from the others. The upgrade may have become a few
+seconds longer; I did not find out. `large` was not repeated. On 20 slow disks, with the 1 MiB floor and one execution each,
+a `disk` job moved 54 and 43 MB/s against 57 and 55, an overloaded replicated job 28 against 28, and `hot-partition` had a
+ratio of 0.85 against 1.00 (0.94 in an earlier run of the old client). So the small floor may cost throughput on slow disks.
 
 ### A saturated uplink
 

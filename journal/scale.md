@@ -139,3 +139,14 @@ replicas no longer count. The maximum added delay, which includes them, went fro
 
 Two seeds finished without a violation, before 527a760: one with three upgrades and 11,490 jobs, and an overloaded one,
 whose time limits were not checked. Four seeds drew 90 s restarts, which take over an hour each, and were stopped.
+
+After the [write window](flow-control.md#four-causes-of-slow-redirects), seeds 32 and 33 were clean, 34 was stopped after 50
+minutes, and **31 failed**: reads took 5.0 to 5.1 s with no fault active, all starting within 10 ms. That matches the release of
+all running jobs at the end of a run. With `--faults flipped-bits` and seeds 31 and 35 to 39, seed 37 failed in the same way, and so it
+did at `1d3ebd1`. So the window is not the cause. No answer was wrong. What those reads wait for was not investigated.
+
+## Not repeated
+
+The overload of 400 servers and the run on 1,000 machines have not been repeated with the write window. A repeat needs exactly
+400 servers, so that a domain is one wave. With a recorded load of `disk` durability the coordinator spaces the waves, so
+three waves with 90 s restarts need about 900 s of load.
