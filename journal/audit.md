@@ -214,3 +214,129 @@ could use a fallback server that was declared dead, whose later loss would have 
 - Spark with separate executors, or Spark 4, under these faults.
 - Reads near the 120 s limit on real processes: the longest in the first two runs took 28 s.
 - A change of the wire or disk format, since both builds have format 1.
+
+## Audit of `6f3b31e`
+
+Wire format 1, disk format 1. **No data promise was broken. Under overload, the blocks of a stopped server are now saved
+elsewhere within 5 s, with one miss of 5.05 s. Other writes still wait for flow control for longer. The audit is not clean:**
+the table lists the runs that exited with 1.
+
+Each cluster had 6 servers and 6 cores of a busy 32-core machine, unless stated. `faults` again includes the two kinds
+`*_under_overload`, with their workloads and limits unchanged.
+
+| Run | Faults | Recorded jobs | Result |
+|---|---|---|---|
+| `faults`, seeds 8101 and 9201 | 78 | 6,590 | No violation |
+| `faults --seed 9202 --spark-jobs 3`, with TLS and two executor processes | 39 | 5,148 | **Delays of 5.4 and 6.6 s** in the first 13 s |
+| The overload kinds: seed 7002 with 32 MiB write buffers, seed 8101 with 4 MiB | 38 | 3,759 | No violation |
+| All four overload kinds, seed 9205 | 12 | 1,231 | **One application saved nothing for 5.08 s** |
+| `faults --seed 9206 --servers 24`, so some domains have two servers; 18 cores | 10 | 1,509 | No violation |
+| A mixed fleet and clients of `64e59f7`, as in the previous audit | 5 | 1,055 | No violation |
+| One of three servers down for 110 s, and for 135 s | 2 | 611 | No violation |
+| `overload`, ten runs | 31 | | **Four exited with 1**; see [below](#variations-of-the-burst) |
+| Simulation, 2,500 seeds from 910,001 | | 76,781 | No violation |
+| Simulation with 30 servers, 60 seeds from 920,001 | | 23,305 | **Seeds 920,030 and 920,039 timed out** |
+
+- In seed 9202 the executors were still starting, and the median wait was 2.4 s before any fault. The same two faults and
+  targets on 12 cores gave a median of 0.05 s and delays of at most 0.5 s. That points to CPU starvation, but does not replace the run.
+- The two simulation seeds hit the harness's limit of 60 simulated minutes. They upgrade 20 domains whose restarts take 90 s,
+  with a wave every 271 s because of the pause for `disk` durability. Both pass in a copy with a limit of 120 minutes. The limit in the repository is unchanged.
+
+| Promise | Check | Result |
+|---|---|---|
+| Saved means two memory copies or one disk copy | Acknowledgements on the wire, for every attempt and every block of a burst | Holds |
+| Saved blocks survive one failed domain and any planned restart | Histories | Holds |
+| Each committed byte is read once, and nothing else; no damaged data | Histories, with bit flips | Holds |
+| A loss is explicit and names the partition | 2,006 failed reads in the three full runs, each explained by an erasure or corruption | Holds |
+| No job fails in an upgrade | Histories | Holds |
+| A read waits at most 120 s | A read succeeded after 110.0 s; in the longer outage, 16 failed as unavailable within 119.9 s | Holds |
+| One failure delays a replicated job by at most 5 s | Histories; at most 2.9 s in seeds 8101 and 9201 | Holds without overload, except in seed 9202 |
+| Writes are redirected within 5 s | The wire: at most 2.2 s in the 62 stops under overload of `faults` | Holds there; 5.05 s with 64 applications |
+| Writers make progress within 5 s of a stop | The wire and histories | **Not under overload** |
+| Running jobs need no coordinator | Coordinators killed or cut off for longer than the lease | Holds |
+| Spark answers correctly and recomputes only after a loss | 302 jobs; 16 maps were recomputed, all after a loss | Holds |
+| Adjacent versions and old clients work together; a rollback keeps the data | The mixed fleet | Holds |
+
+### Timing redirects on the wire
+
+`f40a7ea` gave clients a write window, and the client's own figure fell from 8.5 to 2.1 s. But that figure starts when the
+client notices a lost copy, and omits blocks outside the window. `StopEffect` therefore times the acknowledgements that
+`AcknowledgementTap` sees, from the moment of the stop:
+
+| Figure | Meaning | Limit |
+|---|---|---|
+| Redirect | Until each block that was sent to the stopped server is saved | 5 s |
+| Application stall | The longest time in which an application has no block saved, which covers the blocks outside its window | 5 s |
+| Attempt stall | The same for one map attempt | None |
+
+| Client and server | Bursts | Client's figure | Redirect | Application stall |
+|---|---|---|---|---|
+| The client of `1d3ebd1`, without the window | 2 of `overload`, 2 cores | 11.6 s | 32.7 s | 12.7 s |
+| `f40a7ea` | 2 of `overload`, 2 cores | 0.7 s | 8.7 s | 3.5 s |
+| `f52e876` | 63 of `faults` | 3.0 s | 3.1 s | 4.1 s |
+| `6f3b31e` | 62 of `faults` | 2.2 s | 2.2 s | **5.08 s** |
+
+So `f40a7ea` had moved part of the wait out of the metric. Traces of single blocks showed three causes, which the next two
+commits address ([flow-control.md](flow-control.md)):
+
+- A block that the stopped server had acknowledged became a redirect only after its other copy had waited in an ordinary queue.
+- A copy that left a paused server's queue before the silence timeout never became one.
+- An application could wait 33 s for one credit, which blocked its whole window.
+
+`f52e876` had no violation with seeds 8101, 9102 (TLS, 324 Spark jobs), 7002, 8101 (the 4 MiB kinds) and 9105. Seed 9101 was
+stopped after two minutes, when `6f3b31e` replaced that commit. Of four runs of `overload` on it, the one with 64 applications
+failed with a stall of 32 s. `faults` ends the overload when it releases the server, so
+only 43 of the 62 stops on `6f3b31e` lasted 5 s or more. `overload` keeps the disks slow throughout.
+
+The first version of this check was wrong: it took a block for never saved if a repeated push was refused after the saving
+acknowledgements. The earlier save now stands, and no block may lack one. The product's author reviewed that change. The
+figures of that version are omitted here, because some were inflated; all 14 runs with it, before `f52e876`, exited with 1.
+
+### Variations of the burst
+
+`overload --seed 93` keeps the server down for 8 s. A *window* belongs to one application in one client. The base case has 8
+applications, 2 clients and 192 MiB of buffers. Figures are maxima; those in parentheses are of the same burst without a stop.
+
+| Variation | Stops | Redirect | Application stall | Attempt stall | Stop to last save |
+|---|---|---|---|---|---|
+| Base, 16 windows | 6 | 2.6 s | **6.6 s** (2.5) | 10.1 s (7.3) | 17.5 to 20.1 s (16.5 to 17.8) |
+| `replication=server` | 3 | 2.4 s | 3.4 s (1.7) | 7.7 s (4.8) | 18.5 to 19.5 s (18.0) |
+| `disk` durability | 3 | 2.2 s | 3.4 s (2.0) | 7.1 s (3.8) | 14.3 to 19.7 s (11.5) |
+| Stop 15 s after the buffers filled | 2 | 1.3 s | 1.9 s | 7.5 s | 24.8 to 25.0 s |
+| 32 windows | 3 | 2.6 s | 3.4 s (1.6) | 9.3 s (6.6) | 29.4 to 32.4 s (27.8) |
+| 64 windows | 3 | 3.4 s | 4.0 s (1.7) | 21.5 s (10.3) | 30.7 to 33.4 s (30.5) |
+| 128 windows | 3 | 3.0 s | 4.7 s (**5.5**) | 25.8 s (29.6) | 31.3 to 33.4 s (32.9) |
+| 256 windows | 3 | 3.4 s | 4.5 s (1.8) | 32.3 s (19.0) | 34.6 to 38.5 s (30.4) |
+| 64 applications, 128 windows | 3 | **5.05 s** | **21.0 s** (9.4) | 33.8 s (16.6) | 33.1 to 38.8 s (26.9) |
+| Server and storage of `64e59f7` | 2 | **8.9 s** | **5.9 s** | 12.1 s | 19.8 to 20.9 s |
+
+The rows from 32 to 128 windows shared their cores with the end of seed 9202 and the mixed fleet. With more windows each attempt
+writes less, 2.3 MiB at 256, so these runs establish no bound on the number of windows. The late stop's burst is twice as large
+as the base, and those with more windows 1.5 times. With `disk` durability
+the client's figure reached 4.8 s, because it also counts repeats of slow syncs.
+
+The window does not shorten the waits of other jobs. With seed 7002, 14% of the write waits of recorded jobs under 64 KiB
+exceeded 5 s, and the longest took 18.2 s. On `1d3ebd1`, whose run failed with a redirect of 14.8 s, it was 22% and 17.8 s.
+Those jobs share applications with larger ones.
+
+### Review of the changes since `1d3ebd1`
+
+No loss, wrong answer, leak or hang was found by reading. Two risks were not measured. The window's target delay equals the
+stall timeout, so a client that its uplink limits may repeat pushes. And `flushWaitingApplications` attaches a discarded
+future to each dirty run of a waiting application on every check, which stays on the heap until the run is flushed.
+
+| Test that was changed | As strict? |
+|---|---|
+| `sharesTheWindowAmongManyServers` was removed | Yes. `WriteWindowTest` bounds the bytes in flight, and three of its tests fail without the window. |
+| `movesAnOverdueRedirectBeyondThePinnedServers` writes 300 instead of 3,000 bytes | Yes. It fails with three candidates, and without the second move. |
+| `UpgradeScenarioIT` moved into `ScenarioIT`; `RedirectedPushTest` became `CreditTest` | Yes, the assertions are the same |
+
+Nine of ten mutations of `f52e876` failed a test. Removing the call of `prioritizeSync` from `PushService` failed no unit test of the server.
+
+### Not checked
+
+- Spark 4 under faults: the scenario's job is built for Scala 2.12, and failed with `NoSuchMethodError`. That trial, on
+  `886ab86` and three cores, also had a delay of 5.7 s.
+- Overload with buffers above 32 MiB, more than six servers, or several servers stopped at once.
+- The delays in the table of repairs, real packet loss, a client limited by its uplink, and a change of format.
+- Isolation, roles, key rotation, quota and the limit of open files. They have integration tests, which this audit did not run.
