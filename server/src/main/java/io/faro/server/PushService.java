@@ -170,8 +170,7 @@ final class PushService {
   void flushWaitingApplications() {
     Set<Long> applicationIds = budget.findWaitingApplications(CREDIT_WAIT_BEFORE_FLUSH);
     if (!applicationIds.isEmpty()) {
-      // A failed flush leaves the runs dirty, and the store retries them.
-      store.flushApplications(applicationIds);
+      store.startFlush(applicationIds);
     }
   }
 

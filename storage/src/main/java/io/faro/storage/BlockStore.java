@@ -116,8 +116,8 @@ public interface BlockStore extends AutoCloseable {
   /** As {@link #flush}, for every shuffle. */
   CompletableFuture<Void> flushAll();
 
-  /** As {@link #flush}, for every shuffle of {@code applicationIds}. */
-  CompletableFuture<Void> flushApplications(Set<Long> applicationIds);
+  /** Queues the dirty blocks of {@code applicationIds} for the disks. */
+  void startFlush(Set<Long> applicationIds);
 
   /**
    * Rejects later appends, flushes, and writes a checkpoint that names {@code incarnation}. Reads

@@ -209,9 +209,14 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public CompletableFuture<Void> flushApplications(Set<Long> applicationIds) {
-    return callAsync(
-        () -> flusher.flush(run -> applicationIds.contains(run.group.shuffle.key.applicationId())));
+  public void startFlush(Set<Long> applicationIds) {
+    lock.run(
+        () -> {
+          if (!closed) {
+            flusher.startFlush(
+                run -> applicationIds.contains(run.group.shuffle.key.applicationId()));
+          }
+        });
   }
 
   @Override

@@ -27,7 +27,9 @@ import java.util.stream.IntStream;
 
 /** Servers, coordinators and an operator's connection. Its waits advance simulated time. */
 final class SimulatedCluster {
-  private static final Duration WAIT_LIMIT = Duration.ofMinutes(60);
+  /** Exceeds an upgrade in 20 waves of 90 s restarts that are spaced for disk durability. */
+  private static final Duration WAIT_LIMIT = Duration.ofMinutes(120);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1500);
 
   final Scheduler scheduler;
