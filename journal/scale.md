@@ -142,8 +142,8 @@ whose time limits were not checked. Four seeds drew 90 s restarts, which take ov
 
 After the [write window](flow-control.md#four-causes-of-slow-redirects), seeds 32 and 33 were clean, 34 was stopped after 50
 minutes, and **31 failed**: reads took 5.0 to 5.1 s with no fault active, all starting within 10 ms. That matches the release of
-all running jobs at the end of a run. With `--faults flipped-bits` and seeds 31 and 35 to 39, seed 37 failed in the same way, and so it
-did at `1d3ebd1`. So the window is not the cause. No answer was wrong. What those reads wait for was not investigated.
+all running jobs at the end of a run. With `--faults flipped-bits` and seeds 31 and 35 to 39, seed 37 failed in the same way. At `1d3ebd1` it also had delays
+just over 5 s in those seconds. The window is therefore unlikely to be the cause. No answer was wrong. What those reads wait for was not investigated.
 
 ## Not repeated
 
