@@ -20,6 +20,7 @@ import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Tls;
+import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
@@ -118,6 +119,14 @@ class FileDescriptorExhaustionIT {
         LocalCluster.start(
             Clusters.createSpec(directory).serverCount(2).coordinatorCount(3).build());
     List<LocalNode> coordinators = cluster.getCoordinators();
+    // A coordinator that is still joining has no vote to save.
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(cluster.getAdminClient().getStatus().getCoordinatorsList())
+                    .filteredOn(
+                        status -> status.getState() == CoordinatorState.COORDINATOR_STATE_FOLLOWER)
+                    .hasSize(2));
     try (TestApplication application = new TestApplication(cluster.getClientProperties(), "old")) {
       TestApplication.Shuffle shuffle = application.writeShuffle();
       LocalNode leader = cluster.getLeader();
