@@ -340,3 +340,29 @@ Nine of ten mutations of `f52e876` failed a test. Removing the call of `prioriti
 - Overload with buffers above 32 MiB, more than six servers, or several servers stopped at once.
 - The delays in the table of repairs, real packet loss, a client limited by its uplink, and a change of format.
 - Isolation, roles, key rotation, quota and the limit of open files. They have integration tests, which this audit did not run.
+
+### Follow-up on `64465b3`
+
+This commit replaces `flushApplications` with `startFlush`, and raises the simulation's `WAIT_LIMIT` from 60 to 120 minutes.
+Each command ran once, on 6 cores of the same busy machine, and exited with 0. **These passes do not cancel the failures
+above:** the commit does not address the stalls of 5.08 s (seed 9205) and 6.6 s (`overload --seed 93`), and the run with 64
+applications and seed 9202 were not repeated.
+
+| Run | Faults | Recorded jobs | Result | Longest redirect, application stall, attempt stall |
+|---|---|---|---|---|
+| `faults --seed 8101` | 39 | 3,674 | No violation; the checker accepts its 760 failed reads | 2.1, 3.0, 8.2 s |
+| All four overload kinds, seed 9205, `--duration 4m` | 14 | 1,600 | No violation; too short for the target of 20 faults | 2.3, 3.8, 11.9 s |
+| `overload --seed 93` | 4 | | No violation | 2.8, 3.5, 12.3 s |
+| Simulation with 30 servers, 60 seeds from 920,001 | | 27,856 | No violation, with the raised limit | |
+| Simulation, 1,000 seeds from 930,001 | | 30,906 | No violation | |
+
+Under overload, recorded `replicated` jobs were still delayed by up to 16.8 s.
+
+Reading found no bug in `startFlush`. It marks the same runs as due, because `markDue` acts only on waiting runs, and it creates
+no future, which removes the heap growth noted above. It no longer catches `StorageException`, which `dispatch` does not throw.
+`CreditTest` covers the flush and passes. No test checks that futures do not accumulate.
+
+| Test that was changed | As strict? |
+|---|---|
+| `WAIT_LIMIT` | **Not quite.** The history checks, including the limits of 5 and 120 s, are unchanged, and a permanent hang still fails. But the limit applies to every wait of the harness, so a repair, decommission or job that takes 60 to 120 minutes no longer times out. Only upgrades need more: 20 waves of 271 s take 90 minutes. A limit for upgrades alone, computed from the wave count, would be stricter. Seeds 920,030 and 920,039 pass because of the limit, not because upgrades became faster. |
+| `FileDescriptorExhaustionIT` waits for two followers before the fault (`e7a979f`; read, not run) | Yes, for the failed save of a vote: the fault and the assertions are the same. Exhaustion while a coordinator joins, which the test reached only by a race, is not covered. |
