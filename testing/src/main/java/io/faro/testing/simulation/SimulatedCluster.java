@@ -27,8 +27,7 @@ import java.util.stream.IntStream;
 
 /** Servers, coordinators and an operator's connection. Its waits advance simulated time. */
 final class SimulatedCluster {
-  /** Exceeds an upgrade in 20 waves of 90 s restarts that are spaced for disk durability. */
-  private static final Duration WAIT_LIMIT = Duration.ofMinutes(120);
+  private static final Duration WAIT_LIMIT = Duration.ofMinutes(60);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1500);
 
@@ -101,7 +100,11 @@ final class SimulatedCluster {
 
   /** Polls until {@code obstacle}, which may run commands, returns an empty string. */
   void pollUntilClear(Supplier<String> obstacle) {
-    long deadlineNanos = scheduler.getNanoTime() + WAIT_LIMIT.toNanos();
+    pollUntilClear(WAIT_LIMIT, obstacle);
+  }
+
+  void pollUntilClear(Duration timeout, Supplier<String> obstacle) {
+    long deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
     for (String reason = obstacle.get(); !reason.isEmpty(); reason = obstacle.get()) {
       if (scheduler.getNanoTime() > deadlineNanos) {
         throw new SimulationFailure("timed out, because " + reason);

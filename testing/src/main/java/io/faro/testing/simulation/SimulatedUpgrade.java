@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Upgrades the fleet through coordinator failovers, and checks how each server restarted. */
 final class SimulatedUpgrade {
+  /** 20 waves of 90 s restarts take 90 minutes when they are spaced for disk durability. */
+  private static final Duration TIMEOUT = Duration.ofMinutes(120);
+
   private final SimulatedCluster cluster;
   private int lastVersion = 1;
 
@@ -41,7 +44,7 @@ final class SimulatedUpgrade {
       cluster.scheduler.runFor(cluster.drawDuration(10));
       crashingServer.losePower();
     }
-    cluster.pollUntilClear(() -> advanceUpgrade(crashingServer != null));
+    cluster.pollUntilClear(TIMEOUT, () -> advanceUpgrade(crashingServer != null));
     for (int index = 0; index < servers.size(); index++) {
       SimulatedServer server = servers.get(index);
       int stopCount = server.getPlannedStopCount() - stopCounts[index];
