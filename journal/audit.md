@@ -367,4 +367,5 @@ no future, which removes the heap growth noted above. It no longer catches `Stor
 | `WAIT_LIMIT` | **Not quite.** The history checks, including the limits of 5 and 120 s, are unchanged, and a permanent hang still fails. But the limit applies to every wait of the harness, so a repair, decommission or job that takes 60 to 120 minutes no longer times out. Only upgrades need more: 20 waves of 271 s take 90 minutes. A limit for upgrades alone, computed from the wave count, would be stricter. Seeds 920,030 and 920,039 pass because of the limit, not because upgrades became faster. |
 | `FileDescriptorExhaustionIT` waits for two followers before the fault (`e7a979f`; read, not run) | Yes, for the failed save of a vote: the fault and the assertions are the same. Exhaustion while a coordinator joins, which the test reached only by a race, is not covered. |
 
-After this review, the limit of 120 minutes was confined to upgrades, and every other wait returned to 60 minutes.
+After this review, the limit returned to 60 minutes. Only an upgrade of more than 12 waves with 90 s restarts
+gets more: 5 minutes for each wave, also when no application has `disk` durability.

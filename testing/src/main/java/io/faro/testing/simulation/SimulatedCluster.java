@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 
 /** Servers, coordinators and an operator's connection. Its waits advance simulated time. */
 final class SimulatedCluster {
-  private static final Duration WAIT_LIMIT = Duration.ofMinutes(60);
+  static final Duration WAIT_LIMIT = Duration.ofMinutes(60);
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(1500);
 

@@ -7,13 +7,14 @@ import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Upgrades the fleet through coordinator failovers, and checks how each server restarted. */
 final class SimulatedUpgrade {
-  /** 20 waves of 90 s restarts take 90 minutes when they are spaced for disk durability. */
-  private static final Duration TIMEOUT = Duration.ofMinutes(120);
+  /** One for each upgrade domain. */
+  private static final int MAX_WAVE_COUNT = 20;
 
   private final SimulatedCluster cluster;
   private int lastVersion = 1;
@@ -44,7 +45,12 @@ final class SimulatedUpgrade {
       cluster.scheduler.runFor(cluster.drawDuration(10));
       crashingServer.losePower();
     }
-    cluster.pollUntilClear(TIMEOUT, () -> advanceUpgrade(crashingServer != null));
+    int waveCount = Math.min(servers.size(), MAX_WAVE_COUNT);
+    // With disk durability, a pause of twice the restart follows each wave.
+    Duration waveTime = restartDelay.multipliedBy(3).plusSeconds(30);
+    Duration timeout =
+        Collections.max(List.of(SimulatedCluster.WAIT_LIMIT, waveTime.multipliedBy(waveCount)));
+    cluster.pollUntilClear(timeout, () -> advanceUpgrade(crashingServer != null));
     for (int index = 0; index < servers.size(); index++) {
       SimulatedServer server = servers.get(index);
       int stopCount = server.getPlannedStopCount() - stopCounts[index];
