@@ -47,7 +47,8 @@ app.kubernetes.io/component: {{ .kind }}
   "tls.key-file" "/etc/faro/tls/tls.key") }}
 {{- end }}
 {{- range $key, $value := merge $options $values.options }}
-- {{ printf "--set=%s=%v" $key $value | quote }}
+{{- /* Numbers in a values file are floats, which %v prints with an exponent from 1e6 on. */}}
+- {{ printf "--set=%s=%s" $key (kindIs "string" $value | ternary $value (toJson $value)) | quote }}
 {{- end }}
 {{- end }}
 
