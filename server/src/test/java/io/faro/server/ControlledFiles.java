@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Local files whose segment writes a test can block or fail. */
 final class ControlledFiles extends ForwardingFileAccess {
+  private final AtomicLong allowedWriteBytes = new AtomicLong();
   private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
   private volatile boolean failing;
   private volatile boolean failingReads;
@@ -18,7 +20,15 @@ final class ControlledFiles extends ForwardingFileAccess {
   }
 
   void blockSegmentWrites() {
+    blockSegmentWritesAfter(0);
+  }
+
+  /** Releases the blocked writes, and blocks again after {@code byteCount} more bytes. */
+  void blockSegmentWritesAfter(long byteCount) {
+    CompletableFuture<Void> previous = unblocked;
+    allowedWriteBytes.set(byteCount);
     unblocked = new CompletableFuture<>();
+    previous.complete(null);
   }
 
   void unblockSegmentWrites() {
@@ -46,8 +56,9 @@ final class ControlledFiles extends ForwardingFileAccess {
 
       @Override
       public void write(ByteBuffer source, long position) throws IOException {
-        if (mode == Mode.BULK_WRITE) {
-          unblocked.join();
+        CompletableFuture<Void> barrier = unblocked;
+        if (mode == Mode.BULK_WRITE && allowedWriteBytes.addAndGet(-source.remaining()) < 0) {
+          barrier.join();
         }
         if (failing) {
           throw new IOException("injected write error");
