@@ -18,6 +18,7 @@ import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.util.LongAccumulator;
 import scala.Tuple2;
+import scala.collection.Seq;
 import scala.concurrent.Await;
 import scala.concurrent.duration.Duration;
 
@@ -61,9 +62,7 @@ final class BenchmarkJob implements DriverJob {
             .partitionBy(new KeyPartitioner(job.partitionCount()));
     try {
       if (job.pacing().readDelayMillis() > 0) {
-        ShuffleDependency<?, ?, ?> dependency =
-            (ShuffleDependency<?, ?, ?>) shuffled.rdd().dependencies().head();
-        Await.result(context.sc().submitMapStage(dependency), Duration.Inf());
+        Await.result(context.sc().submitMapStage(getDependency(shuffled.rdd())), Duration.Inf());
         Thread.sleep(job.pacing().readDelayMillis());
       }
       List<Long> results =
@@ -83,6 +82,13 @@ final class BenchmarkJob implements DriverJob {
         shuffled.rdd().cleanShuffleDependencies(false);
       }
     }
+  }
+
+  /** Uses reflection because the return type differs between Scala 2.12 and 2.13. */
+  private static ShuffleDependency<?, ?, ?> getDependency(RDD<?> shuffled)
+      throws ReflectiveOperationException {
+    Seq<?> dependencies = (Seq<?>) RDD.class.getMethod("dependencies").invoke(shuffled);
+    return (ShuffleDependency<?, ?, ?>) dependencies.head();
   }
 
   private static long reducePartition(JobSpec job, Iterator<Tuple2<Long, byte[]>> records)

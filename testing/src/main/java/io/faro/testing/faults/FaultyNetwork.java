@@ -2,6 +2,7 @@ package io.faro.testing.faults;
 
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
+import io.faro.testing.harness.ForwardingConnection;
 import io.faro.testing.harness.ForwardingNetwork;
 import io.faro.transport.net.ByteStream;
 import io.faro.transport.net.Network;
@@ -11,7 +12,6 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
@@ -49,13 +49,15 @@ final class FaultyNetwork extends ForwardingNetwork {
   @Override
   public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
     delegate.connect(
-        address, stream -> new Connection(stream, address.toString()).start(handlerFactory));
+        address,
+        stream -> new Connection(stream, address.toString()).attachHandler(handlerFactory));
   }
 
   @Override
   public Listener listen(Address address, Function<ByteStream, StreamHandler> handlerFactory)
       throws IOException {
-    return delegate.listen(address, stream -> new Connection(stream, "").start(handlerFactory));
+    return delegate.listen(
+        address, stream -> new Connection(stream, "").attachHandler(handlerFactory));
   }
 
   /** Returns a copy of {@code bytes}, in which one random bit is flipped. */
@@ -69,23 +71,21 @@ final class FaultyNetwork extends ForwardingNetwork {
   }
 
   /** Confined to the stream's loop. The sender's flow control bounds the blocked bytes. */
-  private final class Connection implements ByteStream, StreamHandler {
-    private final ByteStream stream;
+  private final class Connection extends ForwardingConnection {
     private final String peer;
     private final Queue<Runnable> sendSteps = new ArrayDeque<>();
     private final Queue<Runnable> receiveSteps = new ArrayDeque<>();
-    private @Nullable StreamHandler handler;
     private boolean reset;
 
     Connection(ByteStream stream, String peer) {
-      this.stream = stream;
+      super(stream);
       this.peer = peer;
     }
 
-    StreamHandler start(Function<ByteStream, StreamHandler> handlerFactory) {
+    @Override
+    public StreamHandler attachHandler(Function<ByteStream, StreamHandler> handlerFactory) {
       connections.add(this);
-      handler = handlerFactory.apply(this);
-      return this;
+      return super.attachHandler(handlerFactory);
     }
 
     void runUnblockedSteps() {
@@ -101,20 +101,20 @@ final class FaultyNetwork extends ForwardingNetwork {
     public CompletableFuture<Void> write(ByteBuf... buffers) {
       boolean flip = drawDamage(NetworkFault.Type.FLIP_BITS);
       if (!flip && sendSteps.isEmpty() && !isBlocked(NetworkFault.Type.BLOCK_SENT)) {
-        return stream.write(buffers);
+        return super.write(buffers);
       }
       // The sender's buffers are released at once, as if the kernel had accepted them.
       ByteBuf original = Unpooled.wrappedBuffer(buffers);
       ByteBuf copy = flip ? flipBit(original) : Unpooled.copiedBuffer(original);
       original.release();
-      sendSteps.add(() -> stream.write(copy));
+      sendSteps.add(() -> super.write(copy));
       runUnblockedSteps();
       return CompletableFuture.completedFuture(null);
     }
 
     @Override
     public void close() {
-      sendSteps.add(stream::close);
+      sendSteps.add(super::close);
       runUnblockedSteps();
     }
 
@@ -122,23 +122,23 @@ final class FaultyNetwork extends ForwardingNetwork {
     public void onBytes(ByteBuf bytes) {
       reset |= drawDamage(NetworkFault.Type.LOSE_RESPONSES);
       if (reset) {
-        stream.close();
+        super.close();
         return;
       }
       boolean flip = drawDamage(NetworkFault.Type.FLIP_BITS);
       if (!flip && receiveSteps.isEmpty() && !isBlocked(NetworkFault.Type.BLOCK_RECEIVED)) {
-        getHandler().onBytes(bytes);
+        super.onBytes(bytes);
         return;
       }
       ByteBuf copy = flip ? flipBit(bytes) : Unpooled.copiedBuffer(bytes);
-      receiveSteps.add(() -> getHandler().onBytes(copy));
+      receiveSteps.add(() -> super.onBytes(copy));
       runUnblockedSteps();
     }
 
     @Override
     public @Nullable ByteBuf acquireReadBuffer() {
       return fault.getType(peer) == NetworkFault.Type.NONE && receiveSteps.isEmpty()
-          ? getHandler().acquireReadBuffer()
+          ? super.acquireReadBuffer()
           : null;
     }
 
@@ -147,23 +147,9 @@ final class FaultyNetwork extends ForwardingNetwork {
       receiveSteps.add(
           () -> {
             connections.remove(this);
-            getHandler().onClosed(reason);
+            super.onClosed(reason);
           });
       runUnblockedSteps();
-    }
-
-    @Override
-    public EventLoop getLoop() {
-      return stream.getLoop();
-    }
-
-    @Override
-    public String getRemoteAddress() {
-      return stream.getRemoteAddress();
-    }
-
-    private StreamHandler getHandler() {
-      return Objects.requireNonNull(handler);
     }
 
     private boolean isBlocked(NetworkFault.Type direction) {

@@ -10,6 +10,7 @@ import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.history.StopEffect;
 import io.faro.testing.load.FaroEngine;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "overload",
     description =
-        "Stops one upgrade domain during each of several bursts that outpace the disks, and"
+        "Stops upgrade domains during each of several bursts that outpace the disks, and"
             + " measures on the wire how the writes continue.")
 public final class OverloadScenario extends Scenario {
   private enum Outage {
@@ -41,6 +42,9 @@ public final class OverloadScenario extends Scenario {
       split = ",",
       description = "One burst for each. Any of ${COMPLETION-CANDIDATES}.")
   private List<Outage> outages = List.of(Outage.values());
+
+  @Option(names = "--stopped-domains", description = "The upgrade domains that stop at once.")
+  private int stoppedDomainCount = 1;
 
   @Option(names = "--applications", description = "Each runs one job.")
   private int applicationCount = 8;
@@ -86,9 +90,8 @@ public final class OverloadScenario extends Scenario {
       Overload overload = new Overload(cluster);
       Random random = new Random(seed);
       for (Outage outage : outages) {
-        LocalNode server = nodes.getServers().get(random.nextInt(nodes.getServers().size()));
-        List<LocalNode> servers =
-            outage == Outage.NONE ? List.of() : control.listServersOfDomain(server);
+        List<LocalNode> drawnServers = drawServers(nodes, control, random);
+        List<LocalNode> servers = outage == Outage.NONE ? List.of() : drawnServers;
         control.throttleAllDisks();
         overload.runDuringBurst(
             random.nextLong(), burst, servers, () -> injectOutage(outage, servers, control));
@@ -98,6 +101,22 @@ public final class OverloadScenario extends Scenario {
       report.put("outages", outages);
       report.put("remaining_write_s", overload.listFigures(StopEffect::remainingSeconds));
     }
+  }
+
+  /** Returns the servers of {@link #stoppedDomainCount} random upgrade domains. */
+  private List<LocalNode> drawServers(LocalCluster nodes, ClusterControl control, Random random) {
+    List<LocalNode> remainingServers = new ArrayList<>(nodes.getServers());
+    for (int index = 0; index < stoppedDomainCount; index++) {
+      LocalNode server = remainingServers.get(random.nextInt(remainingServers.size()));
+      remainingServers.removeAll(control.listServersOfDomain(server));
+      if (remainingServers.isEmpty()) {
+        throw new IllegalArgumentException(
+            "--stopped-domains must be less than " + (index + 1) + ", got " + stoppedDomainCount);
+      }
+    }
+    return nodes.getServers().stream()
+        .filter(server -> !remainingServers.contains(server))
+        .toList();
   }
 
   private void injectOutage(Outage outage, List<LocalNode> servers, ClusterControl control)

@@ -7,7 +7,6 @@ import io.faro.transport.net.StreamHandler;
 import io.netty.buffer.ByteBuf;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client's network that discards arriving bytes and closes their connection. The server has then
@@ -27,38 +26,25 @@ public final class AcknowledgementDroppingNetwork extends ForwardingNetwork {
 
   @Override
   public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
-    delegate.connect(address, stream -> new DroppingHandler(stream, handlerFactory.apply(stream)));
+    delegate.connect(address, stream -> new Connection(stream).attachHandler(handlerFactory));
   }
 
-  private final class DroppingHandler implements StreamHandler {
-    private final ByteStream stream;
-    private final StreamHandler handler;
+  private final class Connection extends ForwardingConnection {
     private long readCount;
     private boolean dropping;
 
-    DroppingHandler(ByteStream stream, StreamHandler handler) {
-      this.stream = stream;
-      this.handler = handler;
+    Connection(ByteStream stream) {
+      super(stream);
     }
 
     @Override
     public void onBytes(ByteBuf bytes) {
       dropping |= ++readCount > HANDSHAKE_READ_COUNT && dropDecision.getAsBoolean();
       if (dropping) {
-        stream.close();
+        super.close();
       } else {
-        handler.onBytes(bytes);
+        super.onBytes(bytes);
       }
-    }
-
-    @Override
-    public @Nullable ByteBuf acquireReadBuffer() {
-      return handler.acquireReadBuffer();
-    }
-
-    @Override
-    public void onClosed(String reason) {
-      handler.onClosed(reason);
     }
   }
 }

@@ -4,7 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.faro.core.Address;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockFormat;
-import io.faro.core.runtime.EventLoop;
+import io.faro.testing.harness.ForwardingConnection;
 import io.faro.testing.harness.ForwardingNetwork;
 import io.faro.testing.history.Event.Acknowledgement;
 import io.faro.testing.history.FrameSplitter.Frame;
@@ -29,7 +29,6 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A client's network that records which servers acknowledged each pushed block, so that the check
@@ -164,8 +163,7 @@ public final class AcknowledgementTap extends ForwardingNetwork {
   }
 
   /** Observes both directions of one connection. Confined to the stream's loop. */
-  private final class Connection implements ByteStream {
-    private final ByteStream stream;
+  private final class Connection extends ForwardingConnection {
     private final FrameSplitter sentFrames = new FrameSplitter(this::onFrameSent);
     private final FrameSplitter receivedFrames = new FrameSplitter(this::onFrameReceived);
     private final Map<Integer, List<SentBlock>> pushesByRequestId = new HashMap<>();
@@ -173,28 +171,7 @@ public final class AcknowledgementTap extends ForwardingNetwork {
     private int serverId;
 
     Connection(ByteStream stream) {
-      this.stream = stream;
-    }
-
-    StreamHandler attachHandler(Function<ByteStream, StreamHandler> handlerFactory) {
-      StreamHandler handler = handlerFactory.apply(this);
-      return new StreamHandler() {
-        @Override
-        public void onBytes(ByteBuf bytes) {
-          receivedFrames.append(bytes);
-          handler.onBytes(bytes);
-        }
-
-        @Override
-        public @Nullable ByteBuf acquireReadBuffer() {
-          return handler.acquireReadBuffer();
-        }
-
-        @Override
-        public void onClosed(String reason) {
-          handler.onClosed(reason);
-        }
-      };
+      super(stream);
     }
 
     private void onFrameSent(Frame frame) throws InvalidProtocolBufferException {
@@ -220,26 +197,17 @@ public final class AcknowledgementTap extends ForwardingNetwork {
     }
 
     @Override
-    public EventLoop getLoop() {
-      return stream.getLoop();
-    }
-
-    @Override
-    public String getRemoteAddress() {
-      return stream.getRemoteAddress();
-    }
-
-    @Override
     public CompletableFuture<Void> write(ByteBuf... buffers) {
       for (ByteBuf buffer : buffers) {
         sentFrames.append(buffer);
       }
-      return stream.write(buffers);
+      return super.write(buffers);
     }
 
     @Override
-    public void close() {
-      stream.close();
+    public void onBytes(ByteBuf bytes) {
+      receivedFrames.append(bytes);
+      super.onBytes(bytes);
     }
   }
 }

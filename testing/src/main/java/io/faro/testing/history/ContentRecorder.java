@@ -12,8 +12,6 @@ import java.util.zip.CRC32C;
  * divided into calls. Not thread-safe.
  */
 public final class ContentRecorder {
-  private record StreamId(long attemptId, int partition) {}
-
   private static final class Summary {
     final CRC32C crc = new CRC32C();
     long byteCount;

@@ -13,21 +13,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Compares what one job wrote, had acknowledged, committed and read. No fault excuses these. */
-final class DataCheck {
-  private record StreamId(long attemptId, int partition) {
-    static StreamId of(Content content) {
-      return new StreamId(content.attemptId(), content.partition());
-    }
-  }
-
-  private final JobHistory job;
-  private final Consumer<Violation> violations;
-
+final class DataCheck extends JobCheck {
   DataCheck(JobHistory job, Consumer<Violation> violations) {
-    this.job = job;
-    this.violations = violations;
+    super(job, violations);
   }
 
+  @Override
   void run() {
     job.getEvents(Attempt.class).forEach(this::checkAcknowledgements);
     Map<Integer, Attempt> committedByMap = checkCommits();
@@ -107,9 +98,5 @@ final class DataCheck {
           "%s ended normally without %d streams, such as %s"
               .formatted(subject, expected.size(), expected.values().iterator().next()));
     }
-  }
-
-  private void reportViolation(Promise promise, String evidence) {
-    violations.accept(job.newViolation(promise, evidence));
   }
 }

@@ -12,19 +12,15 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Checks the time limits of one job. The time that the work itself takes counts as delay. */
-final class DelayCheck {
+final class DelayCheck extends JobCheck {
   private static final long REDIRECT_LIMIT_MILLIS = 5_000;
   private static final long READ_WAIT_LIMIT_MILLIS = 120_000;
 
   /** A read that fails because it reached the wait limit ends after the limit. */
   private static final long FAILED_READ_LIMIT_MILLIS = READ_WAIT_LIMIT_MILLIS + 5_000;
 
-  private final JobHistory job;
-  private final Consumer<Violation> violations;
-
   DelayCheck(JobHistory job, Consumer<Violation> violations) {
-    this.job = job;
-    this.violations = violations;
+    super(job, violations);
   }
 
   /** Returns, for each fault, the total length of the job's waits that overlap it. */
@@ -38,6 +34,7 @@ final class DelayCheck {
     return delayMillis;
   }
 
+  @Override
   void run() {
     for (Read read : job.getEvents(Read.class)) {
       long limitMillis = read.failure() == null ? READ_WAIT_LIMIT_MILLIS : FAILED_READ_LIMIT_MILLIS;
@@ -90,9 +87,5 @@ final class DelayCheck {
           "waited %d ms at %s, during %s"
               .formatted(time.computeLengthMillis(), time, job.findFaults(time)));
     }
-  }
-
-  private void reportViolation(Promise promise, String evidence) {
-    violations.accept(job.newViolation(promise, evidence));
   }
 }

@@ -12,17 +12,14 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Checks that one job ended, and that a fault beyond the guarantees explains each failure. */
-final class FailureCheck {
+final class FailureCheck extends JobCheck {
   private static final Pattern PARTITION = Pattern.compile("(?i)partitions? \\[?([0-9]{1,9})\\b");
 
-  private final JobHistory job;
-  private final Consumer<Violation> violations;
-
   FailureCheck(JobHistory job, Consumer<Violation> violations) {
-    this.job = job;
-    this.violations = violations;
+    super(job, violations);
   }
 
+  @Override
   void run() {
     List<JobEnd> ends = job.getEvents(JobEnd.class);
     if (ends.isEmpty()) {
@@ -79,9 +76,5 @@ final class FailureCheck {
 
   private boolean overlapsLongOutage(Interval time) {
     return job.findFaults(time).stream().anyMatch(fault -> fault.impact() == Impact.LONG_OUTAGE);
-  }
-
-  private void reportViolation(Promise promise, String evidence) {
-    violations.accept(job.newViolation(promise, evidence));
   }
 }

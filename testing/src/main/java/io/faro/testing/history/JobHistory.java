@@ -60,8 +60,4 @@ record JobHistory(JobStart start, List<JobEvent> events, List<Fault> faults) {
   Interval getTimeSinceStart(long endMillis) {
     return new Interval(start.timeMillis(), endMillis);
   }
-
-  Violation newViolation(Promise promise, String evidence) {
-    return new Violation(promise, start.job(), evidence);
-  }
 }
