@@ -143,7 +143,38 @@ whose time limits were not checked. Four seeds drew 90 s restarts, which take ov
 After the [write window](flow-control.md#four-causes-of-slow-redirects), seeds 32 and 33 were clean, 34 was stopped after 50
 minutes, and **31 failed**: reads took 5.0 to 5.1 s with no fault active, all starting within 10 ms. That matches the release of
 all running jobs at the end of a run. With `--faults flipped-bits` and seeds 31 and 35 to 39, seed 37 failed in the same way. At `1d3ebd1` it also had delays
-just over 5 s in those seconds. The window is therefore unlikely to be the cause. No answer was wrong. What those reads wait for was not investigated.
+just over 5 s in those seconds. The window is therefore unlikely to be the cause. No answer was wrong. The cause was in the harness.
+
+## The reads waited for the harness's one job thread
+
+Each step of each read was split into the time until Faro completed `readBatch`, and the time until the job took that batch.
+The trace drew no random number, so both seeds failed as before.
+
+| Seed | Reads | Slowest read | In Faro | In the job thread's queue | Longest time in Faro of any read |
+|---|---|---|---|---|---|
+| 31 | 8,107 | 5,271 ms, 133 steps | 139 ms | 5,132 ms | 578 ms |
+| 37, `flipped-bits` | 7,300 | 5,236 ms, 215 steps | 313 ms | 4,922 ms | 508 ms |
+
+The harness scaled the executors (500) and the arrivals with the servers, but one simulated thread ran every job's steps and
+took every batch. A simulated task costs 145 µs on average, so that thread runs 6,900 a second. It was 60 to 80% busy
+before the end of the run. The release of 1,878 jobs then queued 3,988 tasks, and it stayed fully busy for 5 s. A batch that
+was ready at once waited up to 552 ms for its turn. The last read could not end before that thread's backlog, however fast the servers were.
+
+**The control** kept each history up to the release, and only then spread the jobs over 143 threads. With the same jobs and
+reads, and no change in Faro, the longest read wait fell from 5,272 to 681 ms in seed 31, and from 5,236 to 869 ms in seed 37.
+
+| Option | Verdict |
+|---|---|
+| Change hedging or the servers' read queues, the first suspects | Nothing to gain: the slowest reads spent under 0.4 s in Faro. |
+| Deliver larger batches, and so fewer tasks | It would tune the product to the harness's read buffers of 4 and 16 KiB. A real executor has its own task threads. |
+| Release the jobs gradually, or subtract the queue time | Weaker: the first removes the burst, and the second changes the checker. |
+| A thread for each job | It would change the history of every ordinary seed. |
+| **One job thread for each 7 servers** | Chosen. A thread has as many jobs as in the largest ordinary cluster. |
+
+This replaces part of a failing test, so the auditor checked it, and accepted it. The limit, checker, arrivals and release are
+unchanged, and a wait still includes the job thread's queue. Seeds 1 to 400 with 3 to 7 servers have the same trace hashes as
+before. A client mutated to start one job's reads 5,001 ms late fails at 1,000 servers, for that job only. Above 7 servers,
+every seed is now another history, so the evidence for the cause is the control, and not that seeds 31 and 37 pass.
 
 ## Not repeated
 

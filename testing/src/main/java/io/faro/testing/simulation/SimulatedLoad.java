@@ -29,9 +29,15 @@ final class SimulatedLoad {
   private static final int SERVERS_PER_EXECUTOR = 2;
   private static final int MAX_JOBS_PER_SERVER = 2;
 
+  /**
+   * A simulated thread runs about 6,900 tasks a second, and a job's waits include its queue. Job
+   * threads therefore scale with the cluster, as executors do. See journal/scale.md.
+   */
+  private static final int SERVERS_PER_JOB_THREAD = 7;
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
-  private final JobContext context;
+  private final List<JobContext> contexts;
   private final List<SimulatedNetwork.Host> executorHosts = new ArrayList<>();
   private final List<Application> applications = new ArrayList<>();
   private final List<Durability> durabilities;
@@ -50,7 +56,12 @@ final class SimulatedLoad {
             .mapToObj(index -> startExecutor("executor" + index))
             .toList();
     SimulatedProcess driver = new SimulatedProcess(cluster.scheduler, "driver");
-    this.context = new JobContext(driver, driver.newEventLoop("jobs"), clients, history);
+    int jobThreadCount = 1 + (cluster.getServers().size() - 1) / SERVERS_PER_JOB_THREAD;
+    this.contexts =
+        IntStream.range(0, jobThreadCount)
+            .mapToObj(
+                index -> new JobContext(driver, driver.newEventLoop("jobs"), clients, history))
+            .toList();
     for (Durability durability : durabilities) {
       applications.add(
           cluster.await(
@@ -64,11 +75,11 @@ final class SimulatedLoad {
                       new ApplicationInfo("simulation", "user", "", durability))));
     }
     Duration interval = Duration.ofSeconds(4).dividedBy(cluster.getServers().size());
-    this.arrivalTimer = context.loop().scheduleRepeating(interval, this::startJob);
+    this.arrivalTimer = contexts.get(0).loop().scheduleRepeating(interval, this::startJob);
   }
 
   long getTimeMillis() {
-    return context.getTimeMillis();
+    return contexts.get(0).getTimeMillis();
   }
 
   /** Stops the arrivals, and waits until every job has read and deleted its data. */
@@ -124,6 +135,7 @@ final class SimulatedLoad {
     ShuffleSpec shuffle =
         new ShuffleSpec(
             jobCount, partitionCount, 1L << random.nextInt(40), durabilities.get(applicationIndex));
+    JobContext context = contexts.get(jobCount % contexts.size());
     RecordedJob job = new RecordedJob(context, "job" + jobCount++, spec, shuffle, nextAttemptId);
     nextAttemptId += job.getAttemptIdCount();
     runningJobs.add(job);
