@@ -176,6 +176,19 @@ unchanged, and a wait still includes the job thread's queue. Seeds 1 to 400 with
 before. A client mutated to start one job's reads 5,001 ms late fails at 1,000 servers, for that job only. Above 7 servers,
 every seed is now another history, so the evidence for the cause is the control, and not that seeds 31 and 37 pass.
 
+## Sorting all members for each group
+
+47% of the CPU samples of one 1,000-server seed were in `CandidateOrder`. After a loss, each server's repair scan computes two
+orders for each of its groups, and reads only the first 12 live members. The order now starts with one pass that finds each
+domain's first member, and sorts the rest only when a caller reads that far.
+
+| 1,000 members, three alternating runs on a shared machine | Before | After |
+|---|---|---|
+| The first 12 | 164 to 201 µs | 20 to 34 µs |
+| All | 159 to 189 µs | 199 to 230 µs |
+
+The order is part of the format. It is the same for 20,000 random maps, and 400 simulation seeds have the same trace hashes.
+
 ## Not repeated
 
 The overload of 400 servers and the run on 1,000 machines have not been repeated with the write window. A repeat needs exactly

@@ -35,6 +35,14 @@ class CandidateOrderTest {
         .containsExactly(3, 1, 2, 6, 5, 7, 8, 4);
   }
 
+  @Test
+  void computesTheOrderOfFormatVersion1WithRepeatedDomains() {
+    assertThat(CandidateOrder.compute(7, PINNED, newClusterMap(45)).stream().map(Member::serverId))
+        .containsExactly(
+            3, 1, 2, 6, 45, 18, 19, 13, 30, 14, 15, 36, 40, 29, 32, 7, 31, 17, 8, 4, 43, 5, 22, 35,
+            10, 20, 9, 26, 39, 21, 34, 12, 41, 25, 42, 37, 27, 16, 38, 11, 23, 44, 33, 24, 28);
+  }
+
   private static ClusterMap newClusterMap(int serverCount) {
     return new ClusterMap(
         1,
