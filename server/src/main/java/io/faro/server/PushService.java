@@ -30,7 +30,6 @@ import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Admits pushes, grants credits and appends blocks to the store. Thread-safe. */
@@ -42,7 +41,6 @@ final class PushService {
   private static final int RESERVE_DIVISOR = 10;
 
   private static final Duration MAX_CREDIT_WAIT = Duration.ofSeconds(10);
-  private static final Duration CREDIT_WAIT_BEFORE_FLUSH = Duration.ofSeconds(1);
   private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 
   private final BlockStore store;
@@ -161,17 +159,6 @@ final class PushService {
   void expireCredits() {
     counters.add(Counter.EXPIRED_CREDITS, credits.releaseExpired());
     budget.expireWaiters();
-  }
-
-  /**
-   * An application's dirty data lowers its priority for credits. Write-behind prefers large runs,
-   * so one with only small runs would starve until they are old.
-   */
-  void flushWaitingApplications() {
-    Set<Long> applicationIds = budget.findWaitingApplications(CREDIT_WAIT_BEFORE_FLUSH);
-    if (!applicationIds.isEmpty()) {
-      store.startFlush(applicationIds);
-    }
   }
 
   /** Returns whether disk space, not the buffer, keeps a large push from being admitted. */

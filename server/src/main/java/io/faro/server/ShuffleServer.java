@@ -175,7 +175,6 @@ public final class ShuffleServer implements AutoCloseable {
 
   private void runChecks() {
     state.handlers.pushes.expireCredits();
-    state.handlers.pushes.flushWaitingApplications();
     state.handlers.reads.getBudget().expireWaiters();
     if (state.updatePhase()) {
       sendHeartbeat();

@@ -12,7 +12,6 @@ import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;
 import io.netty.buffer.Unpooled;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,25 +63,5 @@ class CreditTest extends ClusterFixture {
     Counters counters = cluster.getStatus(1).counters();
     waitUntil(() -> counters.get(Counter.EXPIRED_CREDITS) > 0);
     assertThat(counters.get(Counter.EXPIRED_CREDITS)).isEqualTo(1);
-  }
-
-  @Test
-  void flushesTheSmallRunOfAnApplicationThatWaitsForCredits() {
-    cluster.startServers(1);
-    TestClient client = cluster.connect(1);
-    client.push(REPLICATED_GROUP, 0);
-    CreditRequest request =
-        CreditRequest.newBuilder().setApplicationId(APPLICATION_ID).setByteCount(4 << 20).build();
-    assertThat(cluster.getStatus(1).storage().dirtyBytes()).isPositive();
-
-    List<CompletableFuture<CreditResponse>> credits =
-        IntStream.range(0, 30)
-            .mapToObj(
-                index ->
-                    client.connection().call(Methods.ACQUIRE_CREDIT, request, TestClient.TIMEOUT))
-            .toList();
-
-    waitUntil(() -> cluster.getStatus(1).storage().dirtyBytes() == 0);
-    assertThat(credits).anyMatch(credit -> !credit.isDone());
   }
 }

@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -115,9 +114,6 @@ public interface BlockStore extends AutoCloseable {
 
   /** As {@link #flush}, for every shuffle. */
   CompletableFuture<Void> flushAll();
-
-  /** Queues the dirty blocks of {@code applicationIds} for the disks. */
-  void startFlush(Set<Long> applicationIds);
 
   /**
    * Rejects later appends, flushes, and writes a checkpoint that names {@code incarnation}. Reads

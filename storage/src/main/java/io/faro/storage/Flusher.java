@@ -88,14 +88,6 @@ final class Flusher {
     return flushed;
   }
 
-  /**
-   * As {@link #flush}, without the futures, which would accumulate when it is called repeatedly.
-   */
-  void startFlush(Predicate<Run> filter) {
-    waitingRuns.stream().filter(filter).toList().forEach(this::markDue);
-    dispatch();
-  }
-
   /** Returns a future that completes when the dirty {@code runs} are on disk. */
   CompletableFuture<Void> getFlushFuture(List<Run> runs) {
     List<CompletableFuture<Void>> futures = new ArrayList<>(runs.size());

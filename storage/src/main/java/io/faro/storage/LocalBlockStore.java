@@ -14,7 +14,6 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -206,17 +205,6 @@ public final class LocalBlockStore implements BlockStore {
   public CompletableFuture<Void> flushAll() {
     lock.run(compactor::postponeCompaction);
     return callAsync(() -> flusher.flush(run -> true));
-  }
-
-  @Override
-  public void startFlush(Set<Long> applicationIds) {
-    lock.run(
-        () -> {
-          if (!closed) {
-            flusher.startFlush(
-                run -> applicationIds.contains(run.group.shuffle.key.applicationId()));
-          }
-        });
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.session.ServerTable;
-import io.faro.core.block.BlockFormat;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -34,7 +33,7 @@ public final class AttemptWriter implements MapWriter {
   private final int maxSliceBytes;
   private final int maxBufferBytes;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final List<Slice> sealedSlices = new ArrayList<>();
+  private final List<SealedBuffer> sealedBuffers = new ArrayList<>();
   private int initialBufferBytes;
   private long bufferCapacityBytes;
   private boolean committing;
@@ -78,7 +77,7 @@ public final class AttemptWriter implements MapWriter {
     while (data.hasRemaining()) {
       appendData(groupIndex, partition, data);
     }
-    submitSealedSlices();
+    submitSealedBuffers();
   }
 
   @Override
@@ -107,7 +106,7 @@ public final class AttemptWriter implements MapWriter {
     for (int groupIndex = 0; groupIndex < buffersByGroup.length; groupIndex++) {
       sealBuffer(groupIndex);
     }
-    submitSealedSlices();
+    submitSealedBuffers();
     return progress.whenUnsavedAtMost(0);
   }
 
@@ -175,7 +174,7 @@ public final class AttemptWriter implements MapWriter {
   /** Appends as much of {@code data} as fits in one buffer, and at least one byte if it has any. */
   private void appendData(int groupIndex, int partition, ByteBuffer data) {
     GroupBuffer buffer = buffersByGroup[groupIndex];
-    long blockBytes = (long) BlockFormat.HEADER_BYTES + data.remaining();
+    long blockBytes = GroupBuffer.getRequiredCapacity(data.remaining());
     if (buffer != null && buffer.getFreeBytes(partition) < data.remaining()) {
       if (buffer.getCapacity() < maxBufferBytes) {
         int capacity =
@@ -217,14 +216,14 @@ public final class AttemptWriter implements MapWriter {
     bufferCapacityBytes -= buffer.getCapacity();
     GroupBuffer merged = buffer.mergeSmallBlocks();
     sealer.seal(merged);
-    progress.addUnsaved(merged.getCapacity());
-    sealedSlices.add(new Slice(progress, handle.getPlacement(groupIndex), merged.takeBlocks()));
+    sealedBuffers.add(
+        new SealedBuffer(progress, handle.getPlacement(groupIndex), merged.takeBlocks()));
   }
 
-  private void submitSealedSlices() {
-    if (!sealedSlices.isEmpty()) {
-      pusher.submit(List.copyOf(sealedSlices));
-      sealedSlices.clear();
+  private void submitSealedBuffers() {
+    if (!sealedBuffers.isEmpty()) {
+      pusher.submit(List.copyOf(sealedBuffers));
+      sealedBuffers.clear();
     }
   }
 }

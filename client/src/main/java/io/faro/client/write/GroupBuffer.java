@@ -12,6 +12,9 @@ import java.util.Arrays;
  * {@link BlockSealer}. Not thread-safe.
  */
 final class GroupBuffer {
+  /** A block is saved as a whole, so its size bounds a writer's turn at an overloaded server. */
+  static final int MAX_PAYLOAD_BYTES = 128 << 10;
+
   /** Below this many bytes per repeated partition, merging costs less than the extra blocks. */
   private static final int MIN_BYTES_PER_REPEAT = 4096;
 
@@ -42,30 +45,63 @@ final class GroupBuffer {
     return view;
   }
 
+  /** Returns a capacity in which {@code payloadBytes} of one partition fit. */
+  static long getRequiredCapacity(long payloadBytes) {
+    return payloadBytes + (payloadBytes / MAX_PAYLOAD_BYTES + 1) * BlockFormat.HEADER_BYTES;
+  }
+
   /** Returns how many payload bytes of {@code partition} fit; negative if no header fits. */
   int getFreeBytes(int partition) {
-    return getCapacity() - size - (partition == openPartition ? 0 : BlockFormat.HEADER_BYTES);
+    int freeBytes = getCapacity() - size;
+    int newBlockBytes = freeBytes;
+    if (partition == openPartition) {
+      newBlockBytes -= MAX_PAYLOAD_BYTES - getOpenPayloadBytes();
+      if (newBlockBytes <= 0) {
+        return freeBytes;
+      }
+    }
+    int newBlockCount = newBlockBytes / (BlockFormat.HEADER_BYTES + MAX_PAYLOAD_BYTES) + 1;
+    return freeBytes - newBlockCount * BlockFormat.HEADER_BYTES;
   }
 
   /**
    * Consumes {@code length} bytes of {@code data}. They extend the last block if it has the same
-   * partition.
+   * partition, and continue in new blocks when it is full.
    *
    * @param repeated whether the buffer already has a block of {@code partition}
    */
   void append(int partition, ByteBuffer data, int length, boolean repeated) {
     if (partition != openPartition) {
-      openPartition = partition;
-      openBlockOffset = size;
-      size += BlockFormat.HEADER_BYTES;
-      blockCount++;
+      openBlock(partition);
       repeatCount += repeated ? 1 : 0;
     }
+    int remainingBytes = length - extendBlock(data, length);
+    while (remainingBytes > 0) {
+      openBlock(partition);
+      remainingBytes -= extendBlock(data, remainingBytes);
+    }
+  }
+
+  private void openBlock(int partition) {
+    openPartition = partition;
+    openBlockOffset = size;
+    size += BlockFormat.HEADER_BYTES;
+    blockCount++;
+  }
+
+  /** Returns how many of {@code maxBytes} the last block has taken. */
+  private int extendBlock(ByteBuffer data, int maxBytes) {
+    int length = Math.min(maxBytes, MAX_PAYLOAD_BYTES - getOpenPayloadBytes());
     view.put(size, data, data.position(), length);
     data.position(data.position() + length);
     size += length;
-    int payloadLength = size - openBlockOffset - BlockFormat.HEADER_BYTES;
-    BlockFormat.writeHeader(view, openBlockOffset, 0, partition, 0, payloadLength, false);
+    BlockFormat.writeHeader(
+        view, openBlockOffset, 0, openPartition, 0, getOpenPayloadBytes(), false);
+    return length;
+  }
+
+  private int getOpenPayloadBytes() {
+    return size - openBlockOffset - BlockFormat.HEADER_BYTES;
   }
 
   void grow(int capacity) {
@@ -77,7 +113,7 @@ final class GroupBuffer {
 
   /**
    * Returns this buffer or, if it has many small blocks of the same partitions, a replacement with
-   * one block for each partition.
+   * the fewest blocks for each partition.
    */
   GroupBuffer mergeSmallBlocks() {
     if (repeatCount == 0 || size / repeatCount >= MIN_BYTES_PER_REPEAT) {
@@ -89,7 +125,9 @@ final class GroupBuffer {
       offset += BlockFormat.getBlockLength(view, offset);
     }
     Arrays.sort(keys);
-    GroupBuffer merged = new GroupBuffer(allocator, size - repeatCount * BlockFormat.HEADER_BYTES);
+    GroupBuffer merged =
+        new GroupBuffer(
+            allocator, size - (repeatCount - size / MAX_PAYLOAD_BYTES) * BlockFormat.HEADER_BYTES);
     for (long key : keys) {
       int offset = (int) key;
       merged.append(

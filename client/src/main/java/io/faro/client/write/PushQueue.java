@@ -18,9 +18,10 @@ import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,11 +55,17 @@ final class PushQueue {
 
   private final ClientContext context;
   private final long applicationId;
+  private final WriteWindow window;
   private final ServerLink link;
   private final Listener listener;
   private final boolean redirected;
   private final int maxPushBytes;
-  private final Set<Slice.Copy> queuedCopies = new LinkedHashSet<>();
+
+  /**
+   * A refused copy keeps its position, so that a slice's servers take their copies in one order.
+   */
+  private final SortedSet<Slice.Copy> queuedCopies =
+      new TreeSet<>(Comparator.comparingLong(copy -> copy.sequence));
 
   /** For each request in flight, the time at which it counts as stalled. */
   private final LongArrayList stallDeadlines = new LongArrayList();
@@ -72,7 +79,13 @@ final class PushQueue {
   private long stallNanos;
   private long acknowledgementNanos;
 
-  PushQueue(ServerTable servers, ServerLink link, boolean redirected, Listener listener) {
+  PushQueue(
+      ServerTable servers,
+      WriteWindow window,
+      ServerLink link,
+      boolean redirected,
+      Listener listener) {
+    this.window = window;
     this.redirected = redirected;
     this.context = servers.getContext();
     this.applicationId = servers.getApplicationId();
@@ -149,7 +162,7 @@ final class PushQueue {
       if (congested) {
         requestCredit(connection);
       } else {
-        sendPush(connection, maxPushBytes, 0);
+        sendPush(connection, takeBatch(maxPushBytes), 0);
       }
     }
   }
@@ -160,7 +173,10 @@ final class PushQueue {
   }
 
   private void requestCredit(RpcConnection connection) {
-    int byteCount = (int) Math.min(queuedBytes, maxPushBytes);
+    int byteCount =
+        Math.max(
+            queuedCopies.first().slice.byteCount,
+            (int) Math.min(queuedBytes, window.getQuantumBytes()));
     long stallDeadline = startRequest(STALL_TIMEOUT);
     creditPending = true;
     link.call(
@@ -174,10 +190,11 @@ final class PushQueue {
           creditPending = false;
           finishRequest(stallDeadline);
           if (credit.getCreditId() != 0 && link.getConnection() == connection) {
-            if (queuedCopies.isEmpty() || !link.isWritable()) {
+            List<Slice.Copy> batch = link.isWritable() ? takeBatch(byteCount) : List.of();
+            if (batch.isEmpty()) {
               returnCredit(credit.getCreditId());
             } else {
-              sendPush(connection, byteCount, credit.getCreditId());
+              sendPush(connection, batch, credit.getCreditId());
             }
           }
         },
@@ -200,8 +217,7 @@ final class PushQueue {
         failure -> {});
   }
 
-  private void sendPush(RpcConnection connection, int maxBytes, long creditId) {
-    List<Slice.Copy> batch = takeBatch(maxBytes);
+  private void sendPush(RpcConnection connection, List<Slice.Copy> batch, long creditId) {
     boolean sync = batch.get(0).sync;
     PushRequest.Builder request =
         PushRequest.newBuilder()
@@ -256,11 +272,17 @@ final class PushQueue {
         });
   }
 
-  /** Removes the first copy, and those after it that fit and need the same acknowledgement. */
+  /**
+   * Removes the first copy that fits, and those after it that also fit and need the same
+   * acknowledgement.
+   */
   private List<Slice.Copy> takeBatch(int maxBytes) {
     List<Slice.Copy> batch = new ArrayList<>();
     long byteCount = 0;
     for (Slice.Copy copy : queuedCopies) {
+      if (batch.isEmpty() && copy.slice.byteCount > maxBytes) {
+        continue;
+      }
       byteCount += copy.slice.byteCount;
       if (!batch.isEmpty()
           && (byteCount > maxBytes

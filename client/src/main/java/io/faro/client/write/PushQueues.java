@@ -14,10 +14,13 @@ final class PushQueues {
   private record Key(int serverId, boolean redirected) {}
 
   private final ServerTable servers;
+  private final WriteWindow window;
   private final PushQueue.Listener listener;
   private final Map<Key, PushQueue> queues = new HashMap<>();
+  private long lastSequence;
 
-  PushQueues(ServerTable servers, PushQueue.Listener listener) {
+  PushQueues(ServerTable servers, WriteWindow window, PushQueue.Listener listener) {
+    this.window = window;
     this.servers = servers;
     this.listener = listener;
   }
@@ -28,6 +31,9 @@ final class PushQueues {
   }
 
   void add(Slice.Copy copy) {
+    if (copy.sequence == 0) {
+      copy.sequence = ++lastSequence;
+    }
     getQueue(copy.link, copy.slice.isRedirected()).add(copy);
   }
 
@@ -66,6 +72,6 @@ final class PushQueues {
   private PushQueue getQueue(ServerLink link, boolean redirected) {
     return queues.computeIfAbsent(
         new Key(link.getServerId(), redirected),
-        key -> new PushQueue(servers, link, redirected, listener));
+        key -> new PushQueue(servers, window, link, redirected, listener));
   }
 }

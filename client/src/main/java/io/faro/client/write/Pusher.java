@@ -62,17 +62,17 @@ public final class Pusher implements PushQueue.Listener {
   public Pusher(ServerTable servers) {
     this.context = servers.getContext();
     this.servers = servers;
-    this.queues = new PushQueues(servers, this);
     this.window = new WriteWindow(context);
+    this.queues = new PushQueues(servers, window, this);
     this.timeouts = new WriteTimeouts(servers, queues);
   }
 
-  void submit(List<Slice> slices) {
+  void submit(List<SealedBuffer> buffers) {
     context
         .loop()
         .execute(
             () -> {
-              slices.forEach(this::addSlice);
+              buffers.forEach(this::addBuffer);
               assignSlices();
             });
   }
@@ -84,7 +84,7 @@ public final class Pusher implements PushQueue.Listener {
           .loop()
           .execute(
               () -> {
-                window.removePending(attempt).forEach(this::finishSlice);
+                window.dropPending(attempt);
                 assignedSlices.stream()
                     .filter(slice -> slice.attempt == attempt)
                     .toList()
@@ -149,18 +149,17 @@ public final class Pusher implements PushQueue.Listener {
             servers.getApplicationId(), slice.placement, copy.link.getServerId(), slice.byteCount);
   }
 
-  private void addSlice(Slice slice) {
-    if (slice.attempt.hasFailed()) {
-      finishSlice(slice);
+  private void addBuffer(SealedBuffer buffer) {
+    if (buffer.attempt.hasFailed()) {
+      buffer.dropBlocks();
       return;
     }
     if (tickTimer == null) {
       tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::onTick);
       servers.addObserver(serverObserver);
     }
-    servers.updateClusterMap(slice.attempt.getHandle());
-    slice.progressNanos = context.getNanos();
-    window.addPending(slice);
+    servers.updateClusterMap(buffer.attempt.getHandle());
+    window.addPending(buffer);
   }
 
   private void assignSlices() {
@@ -185,7 +184,6 @@ public final class Pusher implements PushQueue.Listener {
       markRedirected(slice, context.getNanos());
     }
     int memoryCopyCount = 0;
-    boolean hasSyncCopy = false;
     for (Slice.Copy copy : slice.copies) {
       if (copy.acknowledged && copy.sync) {
         context
@@ -195,11 +193,10 @@ public final class Pusher implements PushQueue.Listener {
         return;
       }
       memoryCopyCount += copy.acknowledged ? 1 : 0;
-      hasSyncCopy |= copy.sync;
     }
     if (memoryCopyCount >= 2) {
       confirmMemoryCopies(slice);
-    } else if (!hasSyncCopy && slice.copies.size() < slice.getRequiredCopyCount()) {
+    } else if (!slice.hasSyncCopy() && slice.copies.size() < slice.getRequiredCopyCount()) {
       addMissingCopies(slice);
     }
   }
@@ -381,6 +378,14 @@ public final class Pusher implements PushQueue.Listener {
     }
   }
 
+  private void checkTimeout(SealedBuffer buffer) {
+    String problem = timeouts.findProblem(buffer.group, buffer.progressNanos);
+    if (problem != null) {
+      buffer.attempt.fail(problem);
+      dropSlicesOf(buffer.attempt);
+    }
+  }
+
   private void enqueueCopy(Slice.Copy copy) {
     copy.slice.copies.add(copy);
     queues.add(copy);
@@ -395,7 +400,7 @@ public final class Pusher implements PushQueue.Listener {
   private void failAttempt(Slice slice, String problem) {
     if (!slice.done) {
       slice.attempt.fail(problem);
-      window.removePending(slice.attempt).forEach(this::finishSlice);
+      window.dropPending(slice.attempt);
       finishSlice(slice);
       dropSlicesOf(slice.attempt);
     }
@@ -422,12 +427,11 @@ public final class Pusher implements PushQueue.Listener {
       return;
     }
     slice.done = true;
-    if (assignedSlices.remove(slice)) {
-      window.release(slice);
-      if (window.hasPending() && !assignmentScheduled) {
-        assignmentScheduled = true;
-        context.loop().execute(this::assignSlices);
-      }
+    assignedSlices.remove(slice);
+    window.release(slice);
+    if (window.hasPending() && !assignmentScheduled) {
+      assignmentScheduled = true;
+      context.loop().execute(this::assignSlices);
     }
     blockedSlices.remove(slice);
     for (Slice.Copy copy : slice.copies) {
@@ -435,8 +439,6 @@ public final class Pusher implements PushQueue.Listener {
         queues.remove(copy);
       }
     }
-    int capacity = slice.blocks.capacity();
-    slice.blocks.release();
-    slice.attempt.removeUnsaved(capacity, slice.waitCause);
+    slice.release();
   }
 }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sealed blocks of one attempt and one group, which are routed and saved as a unit. Confined to the
- * client's loop once submitted.
+ * client's loop.
  */
 final class Slice {
   final AttemptProgress attempt;
@@ -24,6 +24,7 @@ final class Slice {
 
   final ByteBuf blocks;
   final int byteCount;
+  private final SealedBuffer source;
 
   /** The copies that are queued, sent or acknowledged. */
   final List<Copy> copies = new ArrayList<>(2);
@@ -40,12 +41,19 @@ final class Slice {
   boolean hedged;
   boolean done;
 
-  Slice(AttemptProgress attempt, GroupPlacement group, ByteBuf blocks) {
-    this.attempt = attempt;
-    this.group = group;
-    this.placement = group;
+  Slice(SealedBuffer source, ByteBuf blocks) {
+    this.source = source;
+    this.attempt = source.attempt;
+    this.group = source.group;
+    this.placement = source.group;
+    this.progressNanos = source.progressNanos;
     this.blocks = blocks;
     this.byteCount = blocks.readableBytes();
+  }
+
+  /** Gives up the slice's share of its buffer. */
+  void release() {
+    source.releaseSlice(waitCause);
   }
 
   int getRequiredCopyCount() {
@@ -55,6 +63,15 @@ final class Slice {
   /** Returns whether every other copy is acknowledged. */
   boolean awaitsOnly(Copy copy) {
     return copies.stream().allMatch(other -> other == copy || other.acknowledged);
+  }
+
+  boolean hasSyncCopy() {
+    for (Copy copy : copies) {
+      if (copy.sync) {
+        return true;
+      }
+    }
+    return false;
   }
 
   boolean hasCopyInDomain(int domain) {
@@ -84,6 +101,9 @@ final class Slice {
 
     /** The second copy, if this copy's server is asked to forward it. It is not in any queue. */
     @Nullable Copy forwardedCopy;
+
+    /** The copy's position in every queue that it enters; 0 until the first. */
+    long sequence;
 
     long sendNanos;
     boolean acknowledged;

@@ -3,6 +3,7 @@ package io.faro.client.write;
 import io.faro.client.session.CandidateList;
 import io.faro.client.session.ClientContext;
 import io.faro.client.session.ServerTable;
+import io.faro.core.placement.GroupPlacement;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,12 +31,17 @@ final class WriteTimeouts {
         .mapToLong(copy -> queues.getQueue(copy).getAcknowledgementNanos())
         .min()
         .ifPresent(nanos -> slice.progressNanos = Math.max(slice.progressNanos, nanos));
+    return findProblem(slice.placement, slice.progressNanos);
+  }
+
+  /** Returns why blocks whose last progress was at {@code progressNanos} must fail, or null. */
+  @Nullable String findProblem(GroupPlacement placement, long progressNanos) {
     Duration timeout = context.settings().writeTimeout();
-    String refusal = servers.findCredentialRefusal(slice.progressNanos);
-    if (refusal != null || !context.hasElapsed(slice.progressNanos, timeout)) {
+    String refusal = servers.findCredentialRefusal(progressNanos);
+    if (refusal != null || !context.hasElapsed(progressNanos, timeout)) {
       return refusal;
     }
-    CandidateList candidates = servers.getCandidates(slice.placement);
+    CandidateList candidates = servers.getCandidates(placement);
     String problems =
         IntStream.range(0, candidates.getPrimaryCount())
             .mapToObj(candidates::getLink)
@@ -43,9 +49,6 @@ final class WriteTimeouts {
             .collect(Collectors.joining("; "));
     return "blocks of partitions %d to %d were not saved within %d ms (%s)"
         .formatted(
-            slice.group.startPartition(),
-            slice.group.endPartition() - 1,
-            timeout.toMillis(),
-            problems);
+            placement.startPartition(), placement.endPartition() - 1, timeout.toMillis(), problems);
   }
 }

@@ -3,7 +3,6 @@ package io.faro.client.write;
 import io.faro.client.session.ClientContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,18 +10,24 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the bytes of the slices that have servers assigned to about what the fleet saves in {@link
- * #TARGET_DELAY}. The other slices are pending: they have no server, so a stop redirects only a
+ * Limits the bytes that have servers assigned to about what the fleet saves in {@link
+ * #TARGET_DELAY}. The other blocks are pending: they have no server, so a stop redirects only a
  * window, however large the backlog is. Confined to the client's loop.
  */
 final class WriteWindow {
   /** The time constant with which a saved slice's share of the window decays. */
-  private static final Duration TARGET_DELAY = Duration.ofMillis(500);
+  private static final Duration TARGET_DELAY = Duration.ofMillis(200);
+
+  /** A slice that waited for a disk counts this many times, since a sync may take 0.5 s. */
+  private static final double SYNC_WEIGHT = 2.5;
+
+  private static final int SLICES_PER_WINDOW = 8;
 
   private final ClientContext context;
 
   /** In round-robin order, so that a small attempt does not wait for the backlog of a large one. */
-  private final Map<AttemptProgress, ArrayDeque<Slice>> pendingSlices = new LinkedHashMap<>();
+  private final Map<AttemptProgress, ArrayDeque<SealedBuffer>> pendingBuffers =
+      new LinkedHashMap<>();
 
   private long assignedBytes;
   private double recentlySavedBytes;
@@ -32,32 +37,42 @@ final class WriteWindow {
     this.context = context;
   }
 
-  void addPending(Slice slice) {
-    pendingSlices.computeIfAbsent(slice.attempt, attempt -> new ArrayDeque<>()).add(slice);
+  void addPending(SealedBuffer buffer) {
+    buffer.progressNanos = context.getNanos();
+    pendingBuffers.computeIfAbsent(buffer.attempt, attempt -> new ArrayDeque<>()).add(buffer);
   }
 
   boolean hasPending() {
-    return !pendingSlices.isEmpty();
+    return !pendingBuffers.isEmpty();
   }
 
-  /** Removes and returns the next pending slice if it fits, and counts it as assigned. */
+  /** Takes the next slice and counts it as assigned, unless the window is full. */
   @Nullable Slice assignNext() {
-    Iterator<ArrayDeque<Slice>> iterator = pendingSlices.values().iterator();
-    if (!iterator.hasNext()) {
+    if (!hasPending() || assignedBytes >= getLimitBytes()) {
       return null;
     }
-    ArrayDeque<Slice> queue = iterator.next();
-    if (assignedBytes + queue.getFirst().byteCount > getLimitBytes()) {
-      return null;
-    }
-    Slice slice = queue.removeFirst();
+    Iterator<ArrayDeque<SealedBuffer>> iterator = pendingBuffers.values().iterator();
+    ArrayDeque<SealedBuffer> queue = iterator.next();
     iterator.remove();
+    SealedBuffer buffer = queue.getFirst();
+    updateProgress(buffer);
+    Slice slice = buffer.takeSlice(getQuantumBytes());
+    if (!buffer.hasBlocks()) {
+      queue.removeFirst();
+    }
     if (!queue.isEmpty()) {
-      pendingSlices.put(slice.attempt, queue);
+      pendingBuffers.put(slice.attempt, queue);
     }
     assignedBytes += slice.byteCount;
-    updateProgress(slice);
     return slice;
+  }
+
+  /**
+   * Returns the size of new slices and credits. It follows the window, so that the turns of many
+   * slow applications at an overloaded server are short.
+   */
+  int getQuantumBytes() {
+    return (int) Math.min(context.settings().maxPushBytes(), getLimitBytes() / SLICES_PER_WINDOW);
   }
 
   /** Frees the share of an assigned slice. */
@@ -67,30 +82,36 @@ final class WriteWindow {
 
   void recordSaved(Slice slice) {
     long nowNanos = context.getNanos();
-    recentlySavedBytes = getRecentlySavedBytes(nowNanos) + slice.byteCount;
+    recentlySavedBytes =
+        getRecentlySavedBytes(nowNanos) + slice.byteCount * (slice.hasSyncCopy() ? SYNC_WEIGHT : 1);
     lastSaveNanos = nowNanos;
   }
 
-  /** Returns the next pending slice of each attempt, with its progress time updated. */
-  List<Slice> updateNextPending() {
-    List<Slice> slices = pendingSlices.values().stream().map(ArrayDeque::getFirst).toList();
-    slices.forEach(this::updateProgress);
-    return slices;
+  /** Returns the next pending buffer of each attempt, with its progress time updated. */
+  List<SealedBuffer> updateNextPending() {
+    List<SealedBuffer> buffers =
+        pendingBuffers.values().stream().map(ArrayDeque::getFirst).toList();
+    buffers.forEach(this::updateProgress);
+    return buffers;
   }
 
-  Collection<Slice> removePending(AttemptProgress attempt) {
-    Collection<Slice> slices = pendingSlices.remove(attempt);
-    return slices == null ? List.of() : slices;
+  /** Drops the pending blocks of a failed attempt. */
+  void dropPending(AttemptProgress attempt) {
+    ArrayDeque<SealedBuffer> buffers = pendingBuffers.remove(attempt);
+    if (buffers != null) {
+      buffers.forEach(SealedBuffer::dropBlocks);
+    }
   }
 
-  /** A pending slice makes progress while any other is saved. */
-  private void updateProgress(Slice slice) {
-    slice.progressNanos = Math.max(slice.progressNanos, lastSaveNanos);
+  /** Pending blocks make progress while any slice is saved. */
+  private void updateProgress(SealedBuffer buffer) {
+    buffer.progressNanos = Math.max(buffer.progressNanos, lastSaveNanos);
   }
 
-  /** An idle or blocked application has a window of half a push, the largest slice. */
+  /** An idle or blocked application has a window of the largest block. */
   private long getLimitBytes() {
-    return context.settings().maxPushBytes() / 2 + (long) getRecentlySavedBytes(context.getNanos());
+    return Math.min(GroupBuffer.MAX_PAYLOAD_BYTES, context.settings().maxPushBytes() / 2)
+        + (long) getRecentlySavedBytes(context.getNanos());
   }
 
   private double getRecentlySavedBytes(long nowNanos) {

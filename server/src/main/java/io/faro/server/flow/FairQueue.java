@@ -1,30 +1,38 @@
 package io.faro.server.flow;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Requests that wait for memory. The application with the lowest rank is served first, and each
- * application's requests in arrival order. Not thread-safe.
+ * Requests that wait for memory. Applications take turns, each with its requests in arrival order.
+ * The one with the lowest rank is served out of turn, but only until such grants exceed those in
+ * turn by {@code maxOvertakeBytes}. So a steady supply of low ranks starves nobody. Not
+ * thread-safe.
  */
 final class FairQueue<T> {
   private final Map<Long, ArrayDeque<T>> queuesByApplication = new LinkedHashMap<>();
   private final LongUnaryOperator rankByApplication;
+  private final long maxOvertakeBytes;
+  private long overtakeBytes;
   private int size;
 
-  FairQueue(LongUnaryOperator rankByApplication) {
+  FairQueue(LongUnaryOperator rankByApplication, long maxOvertakeBytes) {
+    this.maxOvertakeBytes = maxOvertakeBytes;
     this.rankByApplication = rankByApplication;
   }
 
   void add(long applicationId, T request) {
+    if (size == 0) {
+      overtakeBytes = 0;
+    }
     queuesByApplication.computeIfAbsent(applicationId, id -> new ArrayDeque<>()).add(request);
     size++;
   }
@@ -36,36 +44,36 @@ final class FairQueue<T> {
   /** Returns whether a new request of {@code applicationId} would be the next to be served. */
   boolean isFirst(long applicationId) {
     return size == 0
-        || rankByApplication.applyAsLong(applicationId)
-            < rankByApplication.applyAsLong(findNextApplication());
+        || (overtakeBytes < maxOvertakeBytes
+            && rankByApplication.applyAsLong(applicationId)
+                < rankByApplication.applyAsLong(findNextApplication()));
   }
 
-  /** Removes and returns the next request if {@code admission} accepts it. */
-  @Nullable T pollIf(Predicate<T> admission) {
-    if (size == 0) {
-      return null;
+  /** Counts a grant to {@code applicationId}. Call it before a waiting request is removed. */
+  void recordGrant(long applicationId, long byteCount) {
+    if (size > 0) {
+      overtakeBytes =
+          applicationId == getApplicationInTurn()
+              ? Math.max(0, overtakeBytes - byteCount)
+              : overtakeBytes + byteCount;
     }
-    long applicationId = findNextApplication();
-    ArrayDeque<T> queue = queuesByApplication.get(applicationId);
-    if (queue == null || !admission.test(queue.getFirst())) {
-      return null;
-    }
-    T request = queue.removeFirst();
+  }
+
+  /** Returns the request that is served next. */
+  @Nullable T peekNext() {
+    return size == 0
+        ? null
+        : requireNonNull(queuesByApplication.get(findNextApplication())).getFirst();
+  }
+
+  /** Removes the first request of {@code applicationId}, and ends its turn. */
+  void removeFirst(long applicationId) {
+    ArrayDeque<T> queue = requireNonNull(queuesByApplication.remove(applicationId));
+    queue.removeFirst();
     size--;
-    // Reinsertion gives round robin among applications with equal ranks.
-    queuesByApplication.remove(applicationId);
     if (!queue.isEmpty()) {
       queuesByApplication.put(applicationId, queue);
     }
-    return request;
-  }
-
-  /** Returns the applications whose next request matches {@code filter}. */
-  Set<Long> findApplications(Predicate<T> filter) {
-    return queuesByApplication.entrySet().stream()
-        .filter(entry -> filter.test(entry.getValue().getFirst()))
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
   }
 
   /** Removes and returns the requests that match {@code filter}. */
@@ -79,7 +87,14 @@ final class FairQueue<T> {
     return removed;
   }
 
+  private long getApplicationInTurn() {
+    return queuesByApplication.keySet().iterator().next();
+  }
+
   private long findNextApplication() {
+    if (overtakeBytes >= maxOvertakeBytes) {
+      return getApplicationInTurn();
+    }
     long nextId = 0;
     long lowestRank = Long.MAX_VALUE;
     for (long applicationId : queuesByApplication.keySet()) {

@@ -30,4 +30,9 @@ public record Headroom(int shareFactor, long reserveBytes) {
   long getRank(long usedBytes) {
     return reserveBytes == 0 ? usedBytes : Math.min(usedBytes, reserveBytes / RESERVE_FACTOR);
   }
+
+  /** Returns by how much the grants out of turn may exceed the others. */
+  long getMaxOvertakeBytes() {
+    return reserveBytes == 0 ? Long.MAX_VALUE : reserveBytes;
+  }
 }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -34,8 +33,8 @@ public final class MemoryBudget {
   private final Pool pool;
   private final Headroom headroom;
   private final Duration maxWait;
-  private final FairQueue<Waiter> waiters = new FairQueue<>(this::getRank);
-  private final FairQueue<Waiter> urgentWaiters = new FairQueue<>(this::getRank);
+  private final FairQueue<Waiter> waiters;
+  private final FairQueue<Waiter> urgentWaiters;
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
   private long reservedBytes;
@@ -47,6 +46,8 @@ public final class MemoryBudget {
     this.pool = pool;
     this.headroom = headroom;
     this.maxWait = maxWait;
+    this.waiters = new FairQueue<>(this::getRank, headroom.getMaxOvertakeBytes());
+    this.urgentWaiters = new FairQueue<>(this::getRank, headroom.getMaxOvertakeBytes());
   }
 
   /** Returns a pool of {@code capacityBytes} that only reservations use. */
@@ -67,9 +68,11 @@ public final class MemoryBudget {
   /** Reserves memory now, unless it is short or a waiting request has precedence. */
   public synchronized @Nullable Reservation tryReserve(
       long applicationId, long byteCount, boolean urgent) {
-    return isAvailable(applicationId, byteCount, urgent)
-        ? newReservation(applicationId, byteCount)
-        : null;
+    if (!isAvailable(applicationId, byteCount, urgent)) {
+      return null;
+    }
+    getQueue(urgent).recordGrant(applicationId, byteCount);
+    return newReservation(applicationId, byteCount);
   }
 
   /** Returns whether {@link #tryReserve} would succeed. */
@@ -152,12 +155,6 @@ public final class MemoryBudget {
     serveWaiters();
   }
 
-  /** Returns the applications with a request that is not urgent and has waited {@code minWait}. */
-  public synchronized Set<Long> findWaitingApplications(Duration minWait) {
-    long nowNanos = platform.getNanoTime();
-    return waiters.findApplications(waiter -> nowNanos - waiter.startNanos >= minWait.toNanos());
-  }
-
   /** Fails every waiting request with {@code failure}. */
   public void failAllWaiters(RpcException failure) {
     failWaiters(waiter -> true, failure);
@@ -186,7 +183,14 @@ public final class MemoryBudget {
   }
 
   private @Nullable Waiter pollWaiter(boolean urgent) {
-    return getQueue(urgent).pollIf(next -> canReserve(next.applicationId, next.byteCount, urgent));
+    FairQueue<Waiter> queue = getQueue(urgent);
+    Waiter waiter = queue.peekNext();
+    if (waiter == null || !canReserve(waiter.applicationId, waiter.byteCount, urgent)) {
+      return null;
+    }
+    queue.recordGrant(waiter.applicationId, waiter.byteCount);
+    queue.removeFirst(waiter.applicationId);
+    return waiter;
   }
 
   private boolean canReserve(long applicationId, long byteCount, boolean urgent) {

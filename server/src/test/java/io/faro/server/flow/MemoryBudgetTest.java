@@ -85,6 +85,24 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void aStreamOfSmallApplicationsDoesNotStarveALargeOneThatIsNeverFlushed() {
+    budget.tryReserve(1, 10L * MIB, false);
+    for (int applicationId = 2; applicationId < 248; applicationId++) {
+      request(applicationId);
+    }
+    CompletableFuture<Reservation> ofLarge = request(1);
+
+    // 25 MiB may overtake it, and it needs 26 MiB of free memory.
+    for (int flushCount = 0; flushCount < 51; flushCount++) {
+      request(1_000 + flushCount);
+      granted.removeFirst().release();
+      assertThat(granted.getLast().covers(1_000 + flushCount, MIB)).isEqualTo(flushCount < 25);
+    }
+
+    assertThat(ofLarge).isCompleted();
+  }
+
+  @Test
   void servesAnUrgentRequestBeforeEarlierOnes() {
     Reservation all = budget.tryReserve(1, 256L * MIB, false);
     CompletableFuture<Reservation> ordinary = request(2);

@@ -202,19 +202,21 @@ abstract class ClientTestBase {
     return Replication.WRITER;
   }
 
-  private FaroClient newClient() {
+  ClientSettings getSettings() {
     ClientSettings defaults = ClientSettings.DEFAULTS;
-    ClientSettings settings =
-        new ClientSettings(
-            WRITE_BUFFER_BYTES,
-            READ_BUFFER_BYTES,
-            MAX_PUSH_BYTES,
-            defaults.writeTimeout(),
-            defaults.readTimeout(),
-            defaults.requestTimeout(),
-            getReplication());
+    return new ClientSettings(
+        WRITE_BUFFER_BYTES,
+        READ_BUFFER_BYTES,
+        MAX_PUSH_BYTES,
+        defaults.writeTimeout(),
+        defaults.readTimeout(),
+        defaults.requestTimeout(),
+        getReplication());
+  }
+
+  private FaroClient newClient() {
     return new FaroClient(
-        clientProcess, clientHost, clientProcess.newEventLoop("client"), settings);
+        clientProcess, clientHost, clientProcess.newEventLoop("client"), getSettings());
   }
 
   /** Records each stream of a read as a line of {@code partition/attempt:hex}. */

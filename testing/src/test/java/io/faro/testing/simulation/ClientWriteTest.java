@@ -190,7 +190,8 @@ class ClientWriteTest extends ClientTestBase {
 
     assertThat(listHolderIds()).containsExactly(1);
     assertThat(getServer(1).pushes).anyMatch(PushRequest::getSync);
-    assertThat(client.getStatistics().singleCopySliceCount()).isOne();
+    // Each partition's block is a slice.
+    assertThat(client.getStatistics().singleCopySliceCount()).isEqualTo(3);
   }
 
   @Test
