@@ -369,3 +369,63 @@ no future, which removes the heap growth noted above. It no longer catches `Stor
 
 After this review, the limit returned to 60 minutes. Only an upgrade of more than 12 waves with 90 s restarts
 gets more: 5 minutes for each wave, also when no application has `disk` durability.
+
+## Gaps of that audit
+
+These runs used `3335306` and `3c44644`, on ten cores of a busy machine.
+
+### The delays of seed 9202
+
+**The guess of starting executors was wrong: the cause was the JDK's TLS in cold JVMs.** Spark had run 20 jobs before the load started.
+The first 20 s of that seed were repeated, with `full_disk` only, on four cores instead of six so that the delay reproduces.
+
+| Variant | Longest delay of a replicated job during a fault | Runs that exited with 1 |
+|---|---|---|
+| Spark and TLS | 11.7, 8.1, 5.5, 10.9, 8.8, 12.4, 8.7, 10.0 s | 7 of 8 |
+| Spark without TLS | 0.5 s | 0 of 1 |
+| TLS without Spark | 5.3 s | 0 of 1 |
+| Both, with a compile threshold of 2% for the JDK's ciphers | 2.6 s | 0 of 1 |
+| Both, with 20,000 small AES-GCM operations at each start | 3.1, 8.5, 7.6 s | 2 of 3 |
+| Both, with BoringSSL in the nodes and the recorded clients | 0.7, 0.9, 0.6 s | 0 of 3 |
+
+With TLS, `schedstat`
+showed all cores busy, 55% of that time in JIT compilers, and the I/O threads in the run queue for 85% of the time in which they were
+runnable. Their top frame was GHASH, with 2.1 of 10.4 s. It runs in software until C2 has compiled its caller: a new JVM on idle cores
+processed its first 45 MB at 60 MB/s, and the rest at 1,800 MB/s. No handshake timed out. The test was right, and its workload and limits are unchanged.
+
+The two runs that passed with 5.3 and 5.5 s exposed **a gap in the checker**. It does not add up a job's waits during overlapping faults, and
+took a fault that started in the millisecond of the previous one's end for overlapping. That was common in `faults`, so earlier audits often
+checked only single waits; the maxima that they report are sums, and stand. Such faults now count as separate.
+
+### Repair delays
+
+Each row used a new cluster of six servers with the default timeouts, and one run. The time ends when a server receives the first copy.
+The other holder was then killed, and the shuffle read.
+
+| Failure | Documented | Measured |
+|---|---|---|
+| Power loss; empty disks; old disks | At registration | 1.7, 1.7, 1.3 s after the server was ready |
+| Paused; killed | 10 s | 10.8, 11.0 s |
+| No return from a planned restart | 5 minutes | 301.2 s |
+| Declared dead, took writes, killed | Within 20 s | 4.5 s |
+| Both disks fail; both hang | First failed operation; 20 s | 2.6, 21.8 s |
+| One of two disks fails; hangs | The same | 0.1, 20.1 s until the repair was logged; the copies went to the other disk |
+| Corrupt blocks | When read | Before the read only those that recovery found; more after it |
+
+Every read was correct, except in the last row, where it failed as unavailable: the first read had not chosen every corrupt copy, so some
+remained. With 16 MB, the disk rows made no copy at all, because the server had every block in its cache and served it from there. They use 200 MB.
+
+### A saturated link
+
+One client wrote for 15 s at the rate of a `tbf` queue on the loopback device of a network namespace, once without a fault and once with a kill.
+
+| Link | Applications | Copies sent, without a fault | Redirect | Application stall, without and with the kill |
+|---|---|---|---|---|
+| 1 Gbit/s | 1 | 2.00 | 0.5 s | 0.2, 0.1 s |
+| 100 Mbit/s | 1 | 2.18 | 0.8 s | 0.8, 0.7 s |
+| 100 Mbit/s | 8 | 2.40 | 4.3 s | **6.9**, 4.2 s |
+| 20 Mbit/s | 1 | 2.41 | 1.4 s | 1.9, 2.0 s |
+| 20 Mbit/s | 8 | 2.47 | **11.4 s** | **11.0, 11.4 s** |
+
+All data was correct. A slow link repeats up to 24% of the pushes, and the limits of 5 s need bandwidth as well as CPU.
+The kernel has no `netem`, so packet loss remains unchecked.

@@ -63,9 +63,13 @@ final class DelayCheck extends JobCheck {
             });
   }
 
-  /** Returns whether other faults overlap {@code fault}, so that each may add its own delay. */
+  /**
+   * Returns whether other faults overlap {@code fault}, so that each may add its own delay. A fault
+   * that starts in the millisecond in which the previous one ended does not count.
+   */
   private boolean isRepeated(Fault fault) {
-    return job.findFaults(fault.time()).size() > 1;
+    Interval interior = new Interval(fault.time().startMillis() + 1, fault.time().endMillis() - 1);
+    return job.findFaults(interior).size() > 1;
   }
 
   private boolean isLimited(Wait wait) {

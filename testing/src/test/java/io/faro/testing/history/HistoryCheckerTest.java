@@ -200,6 +200,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void addsTheDelaysOfAFaultThatTheNextOneFollowsImmediately() {
+    Wait write = new Wait(JOB, new Interval(0, 2_600), Operation.WRITE);
+    Wait read = new Wait(JOB, new Interval(3_000, 5_600), Operation.READ);
+    Fault first = newFault(Impact.MASKED, new Interval(0, 9_000));
+    assertThat(check(first, newFault(Impact.MASKED, new Interval(9_000, 12_000)), write, read))
+        .containsExactly(JOB_DELAY_LIMIT);
+    assertThat(check(first, newFault(Impact.MASKED, new Interval(3_000, 12_000)), write, read))
+        .isEmpty();
+  }
+
+  @Test
   void mergesFilesAndRejectsTruncatedOrRepeatedOnes(@TempDir Path directory) throws IOException {
     List<Event> events =
         newHistory(
