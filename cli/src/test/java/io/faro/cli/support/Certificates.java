@@ -15,6 +15,11 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
 
   public static Certificates generate(Path directory, String name)
       throws IOException, InterruptedException, GeneralSecurityException {
+    return generate(directory, name, "secp256r1");
+  }
+
+  public static Certificates generate(Path directory, String name, String curveName)
+      throws IOException, InterruptedException, GeneralSecurityException {
     Path storeFile = directory.resolve(name + ".p12");
     CommandResult.runProcess(
             directory,
@@ -22,6 +27,8 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
             "-genkeypair",
             "-keyalg",
             "EC",
+            "-groupname",
+            curveName,
             "-alias",
             name,
             "-dname",

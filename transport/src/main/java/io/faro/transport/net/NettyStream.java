@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.security.cert.CertificateException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -54,6 +55,13 @@ final class NettyStream implements ByteStream {
   /** Closes the channel with {@code cause} as the reason. */
   void fail(Throwable cause) {
     closeReason = cause.getMessage() == null ? cause.toString() : cause.getMessage();
+    // BoringSSL's message omits why a certificate was refused.
+    for (Throwable inner = cause; inner != null; inner = inner.getCause()) {
+      if (inner instanceof CertificateException) {
+        closeReason = "the peer's certificate was refused: " + inner.getMessage();
+        break;
+      }
+    }
     close();
   }
 

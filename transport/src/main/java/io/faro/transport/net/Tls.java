@@ -7,11 +7,12 @@ import io.faro.transport.auth.ReloadingValue;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +33,9 @@ public final class Tls {
 
   /** Returns the contexts of a process that only connects; disabled without a trust file. */
   public static Tls forClient(Optional<Path> trustFile) {
-    return trustFile.map(file -> new Tls(loadClientContext(file), null)).orElse(DISABLED);
+    return trustFile
+        .map(file -> new Tls(loadClientContext(file, List.of(file)), null))
+        .orElse(DISABLED);
   }
 
   /** Returns the contexts of a server or coordinator, which sets all TLS options or none. */
@@ -42,10 +45,12 @@ public final class Tls {
     }
     Path certificateFile = configuration.get(TlsOptions.CERTIFICATE_FILE);
     Path keyFile = configuration.get(TlsOptions.KEY_FILE);
+    Path trustFile = configuration.get(TlsOptions.TRUST_FILE);
     return new Tls(
-        loadClientContext(configuration.get(TlsOptions.TRUST_FILE)),
+        loadClientContext(trustFile, List.of(trustFile, certificateFile)),
         loadContext(
             List.of(certificateFile, keyFile),
+            List.of(),
             () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())));
   }
 
@@ -78,9 +83,11 @@ public final class Tls {
     }
   }
 
-  private static Supplier<SslContext> loadClientContext(Path trustFile) {
+  private static Supplier<SslContext> loadClientContext(
+      Path trustFile, List<Path> certificateFiles) {
     return loadContext(
-        List.of(trustFile),
+        certificateFiles,
+        certificateFiles,
         () ->
             SslContextBuilder.forClient()
                 .trustManager(trustFile.toFile())
@@ -88,17 +95,13 @@ public final class Tls {
   }
 
   private static Supplier<SslContext> loadContext(
-      List<Path> files, Supplier<SslContextBuilder> builder) {
+      List<Path> files, List<Path> peerCertificateFiles, Supplier<SslContextBuilder> builder) {
     return new ReloadingValue<>(
         files,
         () -> {
           try {
-            return builder
-                .get()
-                .protocols("TLSv1.3")
-                .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
-                .build();
-          } catch (SSLException | IllegalArgumentException e) {
+            return TlsProvider.configure(builder.get(), peerCertificateFiles).build();
+          } catch (IOException | CertificateException | IllegalArgumentException e) {
             throw new ConfigurationException("cannot load " + files + ": " + e.getMessage(), e);
           }
         });

@@ -1,0 +1,107 @@
+package io.faro.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.cli.support.Certificates;
+import io.faro.core.Address;
+import io.faro.core.config.Configuration;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.StreamHandler;
+import io.faro.transport.net.Tls;
+import io.faro.transport.net.TlsOptions;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.OpenSslEngine;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+class TlsTest {
+  private static final String CONNECTED = "connected";
+
+  @TempDir Path directory;
+  private volatile SSLEngine serverEngine;
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void usesBoringSsl() throws Exception {
+    Path identityFile = createIdentity("secp256r1");
+    assertThat(connectClient(identityFile, identityFile, "127.0.0.1")).isEqualTo(CONNECTED);
+    assertThat(serverEngine).isInstanceOf(OpenSslEngine.class);
+  }
+
+  @Test
+  void connectsToANodeWithAP521Key() throws Exception {
+    Path identityFile = createIdentity("secp521r1");
+    assertThat(connectClient(identityFile, identityFile, "127.0.0.1")).isEqualTo(CONNECTED);
+  }
+
+  @Test
+  void refusesAWrongHostNameOrAuthorityAndNamesTheCause() throws Exception {
+    Path identityFile = createIdentity("secp256r1");
+    assertThat(connectClient(identityFile, identityFile, "localhost")).contains("localhost");
+    assertThat(connectClient(identityFile, createIdentity("secp384r1"), "127.0.0.1"))
+        .contains("certification path");
+  }
+
+  private Path createIdentity(String curveName) throws Exception {
+    Path file = directory.resolve(curveName + ".pem");
+    Certificates.generate(directory, curveName, curveName).writeIdentity(file);
+    return file;
+  }
+
+  /** Returns {@link #CONNECTED}, or the reason why the connection was closed. */
+  private String connectClient(Path identityFile, Path trustFile, String host) throws Exception {
+    String identity = identityFile.toString();
+    Configuration configuration =
+        Configuration.parse(
+            Map.of(
+                "tls.trust-file", identity,
+                "tls.certificate-file", identity,
+                "tls.key-file", identity),
+            TlsOptions.ALL);
+    try (NettyNetwork server = new NettyNetwork(1, Tls.forNode(configuration));
+        NettyNetwork client = new NettyNetwork(1, Tls.forClient(Optional.of(trustFile)))) {
+      Address address =
+          server
+              .bind(
+                  new Address("127.0.0.1", 0),
+                  channel -> {
+                    SslHandler handler = channel.pipeline().get(SslHandler.class);
+                    serverEngine = handler.engine();
+                    handler
+                        .handshakeFuture()
+                        .addListener(done -> channel.writeAndFlush(Unpooled.copyInt(1)));
+                  })
+              .getAddress();
+      CompletableFuture<String> outcome = new CompletableFuture<>();
+      client.connect(new Address(host, address.port()), stream -> new OutcomeHandler(outcome));
+      return outcome.get(1, TimeUnit.MINUTES);
+    }
+  }
+
+  private record OutcomeHandler(CompletableFuture<String> outcome) implements StreamHandler {
+    @Override
+    public void onBytes(ByteBuf bytes) {
+      outcome.complete(CONNECTED);
+    }
+
+    @Override
+    public ByteBuf acquireReadBuffer() {
+      return null;
+    }
+
+    @Override
+    public void onClosed(String reason) {
+      outcome.complete(reason);
+    }
+  }
+}
