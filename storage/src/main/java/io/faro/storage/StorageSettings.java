@@ -50,13 +50,15 @@ public record StorageSettings(
 
   /** Returns the production settings for a buffer of {@code bufferBytes}. */
   public static StorageSettings of(List<Path> directories, long bufferBytes) {
-    int runBytes = (int) clamp(bufferBytes / 16, 64 << 10, MAX_RUN_BYTES);
+    // A run's memory is freed at once, so writers at a full buffer wait for a whole run's flush.
+    long minRunBytes = clamp(bufferBytes / 16, 64 << 10, 1 << 20);
+    int runBytes = (int) clamp(bufferBytes / 64, minRunBytes, MAX_RUN_BYTES);
     return new StorageSettings(
         directories,
         bufferBytes,
         (int) Long.highestOneBit(clamp(bufferBytes >> 15, 4 << 10, 64 << 10)),
         runBytes,
-        8L * runBytes,
+        clamp(bufferBytes / 2, 512 << 10, 1 << 30),
         clamp(bufferBytes / 16, 1 << 20, 256 << 20),
         Duration.ofSeconds(60),
         Duration.ofSeconds(20),
