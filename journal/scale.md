@@ -156,7 +156,7 @@ The trace drew no random number, so both seeds failed as before.
 | 37, `flipped-bits` | 7,300 | 5,236 ms, 215 steps | 313 ms | 4,922 ms | 508 ms |
 
 The harness scaled the executors (500) and the arrivals with the servers, but one simulated thread ran every job's steps and
-took every batch. A simulated task costs 145 µs on average, so that thread runs 6,900 a second. It was 60 to 80% busy
+took every batch. A simulated task costs 145 µs on average, so that thread runs 6,900 a second. It was up to 79% busy
 before the end of the run. The release of 1,878 jobs then queued 3,988 tasks, and it stayed fully busy for 5 s. A batch that
 was ready at once waited up to 552 ms for its turn. The last read could not end before that thread's backlog, however fast the servers were.
 
@@ -165,7 +165,7 @@ reads, and no change in Faro, the longest read wait fell from 5,272 to 681 ms in
 
 | Option | Verdict |
 |---|---|
-| Change hedging or the servers' read queues, the first suspects | Nothing to gain: the slowest reads spent under 0.4 s in Faro. |
+| Change hedging or the servers' read queues | Nothing to gain: the slowest reads spent under 0.4 s in Faro. |
 | Deliver larger batches, and so fewer tasks | It would tune the product to the harness's read buffers of 4 and 16 KiB. A real executor has its own task threads. |
 | Release the jobs gradually, or subtract the queue time | Weaker: the first removes the burst, and the second changes the checker. |
 | A thread for each job | It would change the history of every ordinary seed. |
@@ -175,6 +175,12 @@ This replaces part of a failing test, so the auditor checked it, and accepted it
 unchanged, and a wait still includes the job thread's queue. Seeds 1 to 400 with 3 to 7 servers have the same trace hashes as
 before. A client mutated to start one job's reads 5,001 ms late fails at 1,000 servers, for that job only. Above 7 servers,
 every seed is now another history, so the evidence for the cause is the control, and not that seeds 31 and 37 pass.
+
+With the new harness and the client and servers of `3335306`, 17 seeds with 1,000 servers finished without a violation: 32 to 39,
+41 to 46, 48, 49 and 51, with 36 faults and 93,127 jobs. So did seed 37 with `flipped-bits`. The seeds from 47 on also had the
+next section's change. **Five were stopped without a verdict.** Seeds 31 (after 42 minutes), 40 and 47 now draw `erase-all`, which is very slow to
+simulate: each of 1,000 new registrations changes the map of every server. Seeds 50 and 52 had run for under 10 minutes.
+At `2f47cf0`, 1,000 ordinary seeds with 27,267 jobs had no violation. The 1,000-server seeds were not repeated there.
 
 ## Sorting all members for each group
 

@@ -57,3 +57,40 @@ of CPU for 1.5 s loses its busy connections, and their pushes are resent.
 The guess that this explained all three was wrong: it fixed one. The other two used `replication=server`,
 where the forwarding server held its acknowledgement during each new handshake with the silent peer. It
 now forwards only on open connections.
+
+## TLS in a new JVM
+
+With TLS, `faults` broke the 5 s limits in the first seconds of a cluster. The JDK's AES-GCM uses the CPU's instructions only once
+C2 has compiled it, and the auditor measured it as 30 times slower until then. The test was
+`faults --seed 9202 --kinds full_disk --duration 15s --spark-jobs 3 --spark-master 'local-cluster[2,2,2048]'` with TLS, on 4 cores.
+
+| Option | Longest delay of a replicated job during a fault | Verdict |
+|---|---|---|
+| The JDK's provider | 8.9, 12.0, 9.6 s | Now the fallback |
+| A cipher warm-up at the start (the auditor's runs) | 3.1, 8.5, 7.6 s | Not enough |
+| `CompileThresholdScaling` for the JDK's ciphers (the auditor's run) | 2.6 s | Faro does not set an executor's JVM options |
+| **BoringSSL** | 1.1, 0.7, 1.0 s, alternating with the first row; 0.6 s in the final build | Chosen. Outside faults, the longest wait was 2.4 s. |
+
+`throughput --servers 3 --buffer-size 1g --size 1g --maps 32 --partitions 64 --warm-up-runs 5 --runs 3` ran alternately on
+4 cores of a busy machine:
+
+| | JDK | BoringSSL |
+|---|---|---|
+| Job time, s | 3.77, 2.71, 3.41 | 2.44, 2.54, 2.31 |
+| Server CPU-s/GB | 8.4, 5.8, 7.4 | 6.0, 5.8, 5.5 |
+| The same in the first run | 32, 35, 31 | 21, 22, 21 |
+| GB/s with the final flush | 0.23, 0.23, 0.15 | 0.13, 0.20, 0.17 |
+
+The last row is worse in two of three pairs. It includes a flush to a shared disk, and varied twofold within one execution; it was
+not investigated. Creating a node's contexts takes 492 to 627 ms instead of 453 to 527 ms, without a class archive. The Spark plugin grows from
+7.1 to 9.8 MB. Without TLS the library is not loaded.
+
+Adding only the jars would have broken two things. Both providers were connected to each other with RSA, P-256, P-384 and P-521
+keys, a wrong host name and a wrong authority, and the shaded plugin did the same as a client on JDK 25.
+
+- **A BoringSSL client cannot verify a P-521 signature**, and Netty has no option for it. The connecting side therefore uses the JDK
+  if its trust file or its own certificate has such a key. A client that trusts another kind of authority cannot know, and needs a system property.
+  A fallback after a failed handshake was rejected, because a command's only attempt would fail.
+- A refused certificate was reported as "General OpenSslEngine problem". The connection's close reason now names the cause.
+
+The AArch64 library is packaged, but has not been run.
