@@ -111,7 +111,7 @@ final class ApplicationTable {
     }
   }
 
-  private static boolean isFromApplication(Call<?, ?> call) {
+  static boolean isFromApplication(Call<?, ?> call) {
     return call.getSession().getPrincipal().role() == Role.APPLICATION;
   }
 

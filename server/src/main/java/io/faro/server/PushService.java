@@ -122,24 +122,23 @@ final class PushService {
       throw phase.newRejection();
     }
     Session session = call.getSession();
-    budget
-        .reserve(
-            request.getApplicationId(),
-            request.getByteCount(),
-            request.getRedirected(),
-            0,
-            session::isOpen)
-        .whenComplete(
-            (reservation, failure) -> {
-              if (failure == null) {
-                long creditId = credits.grant(session.getId(), reservation);
-                call.respond(CreditResponse.newBuilder().setCreditId(creditId).build());
-              } else if (phase.acceptsPushes()) {
-                call.respond(CreditResponse.getDefaultInstance());
-              } else {
-                call.fail(phase.newRejection());
-              }
-            });
+    long applicationId = request.getApplicationId();
+    CompletableFuture<Reservation> reserved =
+        ApplicationTable.isFromApplication(call)
+            ? budget.reserve(
+                applicationId, request.getByteCount(), request.getRedirected(), 0, session::isOpen)
+            : budget.reserveForRepair(applicationId, request.getByteCount(), session::isOpen);
+    reserved.whenComplete(
+        (reservation, failure) -> {
+          if (failure == null) {
+            long creditId = credits.grant(session.getId(), reservation);
+            call.respond(CreditResponse.newBuilder().setCreditId(creditId).build());
+          } else if (phase.acceptsPushes()) {
+            call.respond(CreditResponse.getDefaultInstance());
+          } else {
+            call.fail(phase.newRejection());
+          }
+        });
   }
 
   /** Withdraws the credits and credit requests, after the phase has stopped accepting pushes. */
@@ -168,7 +167,7 @@ final class PushService {
     long freeBytes = statistics.availableBytes() + statistics.reservedBytes();
     long neededBytes =
         Math.min(Limits.MAX_PUSH_BYTES, capacityBytes / 4)
-            + headroom.getRequiredFreeBytes(statistics.dirtyBytes(), false);
+            + headroom.getRequiredFreeBytes(statistics.dirtyBytes(), false, 0);
     return !statistics.writable()
         || (freeBytes + statistics.dirtyBytes() < capacityBytes && freeBytes < neededBytes);
   }

@@ -34,6 +34,7 @@ final class Slice {
 
   GroupPlacement placement;
   WaitCause waitCause = WaitCause.PUSH;
+  long assignmentNanos;
   long progressNanos;
   long acknowledgementNanos;
   long redirectStartNanos;

@@ -1,6 +1,7 @@
 package io.faro.client.write;
 
 import io.faro.client.session.ClientContext;
+import io.faro.core.block.BlockFormat;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -22,6 +23,10 @@ final class WriteWindow {
   private static final double SYNC_WEIGHT = 2.5;
 
   private static final int SLICES_PER_WINDOW = 8;
+
+  /** Slices that a fast start has assigned must still take short turns when the buffers fill. */
+  private static final int MAX_SLICE_BYTES =
+      2 * (BlockFormat.HEADER_BYTES + GroupBuffer.MAX_PAYLOAD_BYTES);
 
   private final ClientContext context;
 
@@ -56,7 +61,8 @@ final class WriteWindow {
     iterator.remove();
     SealedBuffer buffer = queue.getFirst();
     updateProgress(buffer);
-    Slice slice = buffer.takeSlice(getQuantumBytes());
+    Slice slice = buffer.takeSlice(Math.min(MAX_SLICE_BYTES, getQuantumBytes()));
+    slice.assignmentNanos = context.getNanos();
     if (!buffer.hasBlocks()) {
       queue.removeFirst();
     }
@@ -68,7 +74,7 @@ final class WriteWindow {
   }
 
   /**
-   * Returns the size of new slices and credits. It follows the window, so that the turns of many
+   * Returns the limit of new slices and credits. It follows the window, so that the turns of many
    * slow applications at an overloaded server are short.
    */
   int getQuantumBytes() {
@@ -82,8 +88,12 @@ final class WriteWindow {
 
   void recordSaved(Slice slice) {
     long nowNanos = context.getNanos();
-    recentlySavedBytes =
-        getRecentlySavedBytes(nowNanos) + slice.byteCount * (slice.hasSyncCopy() ? SYNC_WEIGHT : 1);
+    // Acknowledgements arrive in batches. Without the discount, each batch would release as many
+    // bytes again, however long it had waited.
+    double discount =
+        Math.max(1, (double) (nowNanos - slice.assignmentNanos) / TARGET_DELAY.toNanos());
+    double weight = slice.hasSyncCopy() ? SYNC_WEIGHT : 1;
+    recentlySavedBytes = getRecentlySavedBytes(nowNanos) + slice.byteCount * weight / discount;
     lastSaveNanos = nowNanos;
   }
 

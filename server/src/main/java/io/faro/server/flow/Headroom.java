@@ -15,11 +15,12 @@ public record Headroom(int shareFactor, long reserveBytes) {
   /** How much less free memory an urgent request must leave than {@code shareFactor} requires. */
   private static final int URGENT_FACTOR = 4;
 
-  public long getRequiredFreeBytes(long usedBytes, boolean urgent) {
+  /** {@code borrowedBytes} of the reserve need not be free. */
+  public long getRequiredFreeBytes(long usedBytes, boolean urgent, long borrowedBytes) {
     long shareBytes = usedBytes / shareFactor;
     return urgent
         ? shareBytes / URGENT_FACTOR
-        : Math.max(shareBytes, Math.min(reserveBytes, RESERVE_FACTOR * usedBytes));
+        : Math.max(shareBytes, Math.min(reserveBytes - borrowedBytes, RESERVE_FACTOR * usedBytes));
   }
 
   /**

@@ -29,6 +29,9 @@ public final class MemoryBudget {
 
   private static final int WAITER_HEAP_BYTES = 512;
 
+  /** The key of the queue that all repairs share. The other keys are application ids. */
+  private static final long REPAIR_QUEUE_ID = Long.MIN_VALUE;
+
   private final Platform platform;
   private final Pool pool;
   private final Headroom headroom;
@@ -38,6 +41,13 @@ public final class MemoryBudget {
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
   private long reservedBytes;
+
+  /**
+   * The part of the reserve that urgent requests have used. Other grants lower it by their size, so
+   * they get half of the freed memory and do not wait until the reserve is whole again.
+   */
+  private long borrowedBytes;
+
   private long queuedHeapBytes;
   private boolean serving;
 
@@ -72,7 +82,7 @@ public final class MemoryBudget {
       return null;
     }
     getQueue(urgent).recordGrant(applicationId, byteCount);
-    return newReservation(applicationId, byteCount);
+    return newReservation(applicationId, byteCount, urgent);
   }
 
   /** Returns whether {@link #tryReserve} would succeed. */
@@ -96,6 +106,27 @@ public final class MemoryBudget {
     if (reservation != null) {
       return CompletableFuture.completedFuture(reservation);
     }
+    return enqueue(applicationId, applicationId, byteCount, urgent, requestBytes, isNeeded);
+  }
+
+  /**
+   * As {@link #reserve}, for a copy from another server. All copies together take one turn, because
+   * they are large and would otherwise use up the turns of their application's writers.
+   */
+  public synchronized CompletableFuture<Reservation> reserveForRepair(
+      long applicationId, long byteCount, BooleanSupplier isNeeded) {
+    return waiters.size() == 0 && canReserve(applicationId, byteCount, false)
+        ? CompletableFuture.completedFuture(newReservation(applicationId, byteCount, false))
+        : enqueue(REPAIR_QUEUE_ID, applicationId, byteCount, false, 0, isNeeded);
+  }
+
+  private CompletableFuture<Reservation> enqueue(
+      long queueId,
+      long applicationId,
+      long byteCount,
+      boolean urgent,
+      int requestBytes,
+      BooleanSupplier isNeeded) {
     long ownHeapBytes = queuedHeapBytesByApplication.getOrDefault(applicationId, 0L);
     if (ownHeapBytes + requestBytes >= MAX_QUEUED_HEAP_BYTES - queuedHeapBytes) {
       return CompletableFuture.failedFuture(
@@ -103,13 +134,14 @@ public final class MemoryBudget {
     }
     Waiter waiter =
         new Waiter(
+            queueId,
             applicationId,
             byteCount,
             requestBytes + WAITER_HEAP_BYTES,
             platform.getNanoTime(),
             isNeeded,
             new CompletableFuture<>());
-    getQueue(urgent).add(applicationId, waiter);
+    getQueue(urgent).add(queueId, waiter);
     addQueuedHeapBytes(applicationId, waiter.heapBytes);
     return waiter.result;
   }
@@ -127,14 +159,14 @@ public final class MemoryBudget {
       Waiter waiter;
       Reservation reservation;
       synchronized (this) {
-        waiter = pollWaiter(true);
-        waiter = waiter != null ? waiter : pollWaiter(false);
+        boolean urgent = urgentWaiters.size() > 0;
+        waiter = pollWaiter(urgent);
         if (waiter == null) {
           serving = false;
           return;
         }
         addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes);
-        reservation = newReservation(waiter.applicationId, waiter.byteCount);
+        reservation = newReservation(waiter.applicationId, waiter.byteCount, urgent);
       }
       if (waiter.isNeeded.getAsBoolean()) {
         waiter.result.complete(reservation);
@@ -188,19 +220,20 @@ public final class MemoryBudget {
     if (waiter == null || !canReserve(waiter.applicationId, waiter.byteCount, urgent)) {
       return null;
     }
-    queue.recordGrant(waiter.applicationId, waiter.byteCount);
-    queue.removeFirst(waiter.applicationId);
+    queue.recordGrant(waiter.queueId, waiter.byteCount);
+    queue.removeFirst(waiter.queueId);
     return waiter;
   }
 
   private boolean canReserve(long applicationId, long byteCount, boolean urgent) {
     long remainingBytes = pool.getFreeBytes() - reservedBytes - byteCount;
     return (urgent || urgentWaiters.size() == 0)
-        && remainingBytes >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent);
+        && remainingBytes
+            >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent, borrowedBytes);
   }
 
-  private long getRank(long applicationId) {
-    return headroom.getRank(getUsedBytes(applicationId));
+  private long getRank(long queueId) {
+    return headroom.getRank(queueId == REPAIR_QUEUE_ID ? Long.MAX_VALUE : getUsedBytes(queueId));
   }
 
   private long getUsedBytes(long applicationId) {
@@ -208,8 +241,12 @@ public final class MemoryBudget {
         + reservedBytesByApplication.getOrDefault(applicationId, 0L);
   }
 
-  private Reservation newReservation(long applicationId, long byteCount) {
+  private Reservation newReservation(long applicationId, long byteCount, boolean urgent) {
     addReservedBytes(applicationId, byteCount);
+    borrowedBytes =
+        urgent
+            ? Math.max(borrowedBytes, headroom.reserveBytes() - pool.getFreeBytes() + reservedBytes)
+            : Math.max(0, borrowedBytes - byteCount);
     return new Reservation(applicationId, byteCount);
   }
 
@@ -234,6 +271,7 @@ public final class MemoryBudget {
   }
 
   private record Waiter(
+      long queueId,
       long applicationId,
       long byteCount,
       int heapBytes,

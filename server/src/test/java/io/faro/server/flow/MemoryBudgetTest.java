@@ -103,6 +103,46 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void repairsOfAllApplicationsTakeOneTurn() {
+    for (int writer = 0; writer < 231; writer++) {
+      request(writer % 4);
+    }
+    List<CompletableFuture<Reservation>> repairs = new ArrayList<>();
+    List<CompletableFuture<Reservation>> writes = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      repairs.add(budget.reserveForRepair(index % 4, MIB, () -> true));
+    }
+    for (int index = 0; index < 20; index++) {
+      writes.add(request(index % 4));
+    }
+
+    for (int flushCount = 0; flushCount < 10; flushCount++) {
+      granted.removeFirst().release();
+    }
+
+    assertThat(repairs).filteredOn(CompletableFuture::isDone).hasSize(2);
+    assertThat(writes).filteredOn(CompletableFuture::isDone).hasSize(8);
+  }
+
+  @Test
+  void refillsTheReserveWithHalfOfTheFreedMemory() {
+    for (int writer = 0; writer < 1_000; writer++) {
+      request(writer % 20);
+    }
+    budget.tryReserve(1, 20L * MIB, true);
+    List<Long> reservedMebibytes = new ArrayList<>();
+
+    for (int flushCount = 1; flushCount <= 60; flushCount++) {
+      granted.removeFirst().release();
+      if (flushCount % 20 == 0) {
+        reservedMebibytes.add(budget.getReservedBytes() / MIB);
+      }
+    }
+
+    assertThat(reservedMebibytes).containsExactly(241L, 231L, 231L);
+  }
+
+  @Test
   void servesAnUrgentRequestBeforeEarlierOnes() {
     Reservation all = budget.tryReserve(1, 256L * MIB, false);
     CompletableFuture<Reservation> ordinary = request(2);
