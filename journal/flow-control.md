@@ -161,3 +161,60 @@ a private network namespace to 2 Gbit/s gave the same symptom on one machine:
 | Returned credits and a window (2 MiB, 0.5 s) | 2.8, 3.3, 3.4 s | 1.0, 1.2, 1.5 s | 1.2, 2.6, 2.2 s |
 
 This does not show that it was the cause on 401 machines.
+
+## Short turns
+
+The window made redirects fast, but an application could still save nothing for 6.6 s, or 21 s with 64 of them. I had called
+that the price of overload. Most of it was the size of a turn: 128 windows of one 1 MiB slice each, queued at the busiest server.
+
+`overload --seed 93 --applications 64 --tasks 2 --buffer-multiple 3`, on 4 cores. Each row adds to the one above, and has
+the maxima of two or three stops, so differences under a second are noise.
+
+| Change | Redirect | Application stall | The same without a stop |
+|---|---|---|---|
+| None | 3.8 s | 16.6 s | 9.6 s |
+| Slices and credits of an eighth of the window; a floor of 512 KiB; refused copies keep their position | 2.9 s | 6.3 s | 4.0 s |
+| Small applications overtake only within a bound | 3.6 s | 5.1 s | 3.7 s |
+| No flush of waiting applications, which the bound replaces | 3.1 s | 6.1 s | 2.7 s |
+| A floor of 256 KiB; blocks of at most 128 KiB | 3.6 s | 5.1 s | |
+| A decay of 0.2 s | 3.6 s | 3.7 s | |
+| A floor of 128 KiB (tried with 64 KiB blocks, and with a decay of 0.1 s) | 2.8 s | 2.9 s | |
+
+Ageing was again rejected on paper: after a long flush every application is old, and together they would empty the reserve.
+Letting a stalled application take one block a second from the reserve would have passed the check without helping any job.
+
+**Large buffers failed in another way.** With 128 or 256 MiB the stall was 5.3 to 5.6 s. Four runs of a sixteenth of the buffer
+were written at once, and freed their memory together. Runs of 1/64 gave 1.9 to 2.9 s.
+
+**The audit of `2f47cf0` then found three failures,** of which I had caused the first:
+
+| Failure | Cause | Fix | After |
+|---|---|---|---|
+| `disk` durability: a redirect of 8.5 s, and a burst of 27 s instead of 11.5 | To offset the shorter decay, a synced slice counted 2.5 times. A group commit acknowledges a whole window at once, so the window grew by that factor in every round, however slow. | A slice counts less the longer it took | 2.7 s; 14 to 15 s |
+| 64 applications: a stall of 5.9 s around a power loss | A trace of grants showed the longest waits after the server's return. Repair's credits of 2 MiB took the turns of their applications. | All repairs share one turn | 2.5 s |
+| 128 MiB: a stall of 5.4 s | Redirects had used the reserve, and no ordinary push was admitted until it was whole. The slices of the fast start had up to 1 MiB. | Half of the freed memory goes to writers; slices of at most 256 KiB, which alone gained nothing measurable | 1.7 s, with half the burst |
+
+My own runs had not reproduced the last two figures (2.8 and 3.4 s before the fixes), so those causes come from traces of
+milder cases. A weight of 5 for synced slices shortened the `disk` burst to 13 or 14 s, but the clients' redirects reached 4.9 s.
+
+### What it costs
+
+- An overloaded `disk` burst takes 14 to 15 s instead of 11.5. A `disk` job on 20 slow disks is unchanged (47 to 58 MB/s against 54 and 57).
+- Repair gets one turn, so it is slower when many applications wait.
+- An idle application needs four round trips for its first MiB instead of one.
+
+The rest was measured at `2f47cf0` or just before, without the last three fixes. Runs alternated.
+
+| | Before | After |
+|---|---|---|
+| `upgrade` on 32 idle cores, against `1d3ebd1`: added p99 | 0.056, 0.051, 0.089 s | 0.088, 0.144, 0.085 s |
+| ... noise between undisturbed periods | 0.17, 0.06, 0.13 s | 0.12, 0.12, 0.12 s |
+| ... added maximum | 0.14, 0.43, 0.77 s | 0.61, 0.71, 2.08 s |
+| ... duration | 63, 58, 61 s | 46, 47, 45 s |
+| `large` on 24 shared cores, against `3335306`: job time | 2.31, 2.66, 2.71 s | 2.16, 2.24, 2.39 s |
+| ... server CPU-s/GB | 4.9, 5.1, 4.4 | 5.3, 5.1, 5.1 |
+| `small` on 7 cores, side by side: job time | 20.1, 19.5 ms | 20.0, 19.3 ms |
+| `hot-partition`, ratio | 1.005 | 1.005 |
+
+The upgrade is shorter, probably because smaller runs leave less to flush (at most 24% dirty, against 43%). Its p99 is higher
+in two of three pairs, though at the level of the noise. One run had a read wait of 2.06 s, which was not diagnosed.

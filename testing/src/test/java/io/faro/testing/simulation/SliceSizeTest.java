@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.faro.client.ClientSettings;
 import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
+import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushSlice;
@@ -79,6 +80,20 @@ class SliceSizeTest extends ClientTestBase {
     commitAttempt(0, 6 << 20);
 
     assertThat(getServer(1).pushes).anyMatch(push -> getByteCount(push) > 1 << 20);
+  }
+
+  @Test
+  void keepsTheWindowSmallWhileBatchesOfDiskAcknowledgementsAreSlow() {
+    startCluster(3, Durability.DISK);
+    startAttempt(0, 4 << 20);
+
+    for (int round = 0; round < 6; round++) {
+      servers.forEach(server -> server.holdsAcknowledgements = true);
+      scheduler.runFor(Duration.ofSeconds(2));
+      servers.forEach(ScriptedServer::releaseHeldAnswers);
+    }
+
+    assertThat(getServer(1).blocks).hasSizeBetween(6, 12);
   }
 
   @Test
