@@ -1,16 +1,20 @@
 package io.faro.server;
 
 import static io.faro.server.TestClient.BLOCK_BYTES;
+import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.transport.Methods;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 
 class SyncPriorityTest extends ClusterFixture {
@@ -39,6 +43,32 @@ class SyncPriorityTest extends ClusterFixture {
     assertThat(queuedPush).isNotDone();
     files.unblockSegmentWrites();
     assertThat(queuedPush).succeedsWithin(TestClient.TIMEOUT);
+  }
+
+  @Test
+  void refusesSyncPushesWhileEveryDiskIsStalled() {
+    cluster.startServers(1);
+    TestClient client = cluster.connect(1);
+    ControlledFiles files = cluster.getFiles(1);
+    files.blockSegmentWrites();
+    List<CompletableFuture<?>> pushes = new ArrayList<>();
+
+    // The interval keeps the waiting pushes from filling the buffer.
+    Awaitility.await()
+        .pollInterval(Duration.ofMillis(500))
+        .atMost(TestClient.TIMEOUT)
+        .until(
+            () -> {
+              pushes.add(startSyncPush(client, TestCluster.DISK_GROUP, pushes.size(), false));
+              return pushes.stream().anyMatch(CompletableFuture::isCompletedExceptionally);
+            });
+
+    PushRequest.Builder syncPush = client.newPush(TestCluster.DISK_GROUP).setSync(true);
+    assertFailsWith(
+        ErrorCode.ERROR_CODE_UNAVAILABLE, () -> client.push(syncPush, client.newBlock(1000)));
+    assertThat(client.push(TestCluster.REPLICATED_GROUP, 1001)).isNotNull();
+    files.unblockSegmentWrites();
+    assertThat(pushes.get(0)).succeedsWithin(TestClient.TIMEOUT);
   }
 
   private static CompletableFuture<?> startSyncPush(

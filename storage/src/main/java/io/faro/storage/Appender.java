@@ -22,6 +22,7 @@ final class Appender {
   private final StoreContext context;
   private final Catalog catalog;
   private final RunBuffer buffer;
+  private final DiskSet disks;
   private final Flusher flusher;
   private final Checkpointer checkpointer;
 
@@ -35,11 +36,13 @@ final class Appender {
       StoreContext context,
       Catalog catalog,
       RunBuffer buffer,
+      DiskSet disks,
       Flusher flusher,
       Checkpointer checkpointer) {
     this.context = context;
     this.catalog = catalog;
     this.buffer = buffer;
+    this.disks = disks;
     this.flusher = flusher;
     this.checkpointer = checkpointer;
   }
@@ -66,6 +69,10 @@ final class Appender {
   private AppendResult allocateCopies(List<Source> sources, boolean sync, List<Copy> copies) {
     if (!checkpointer.allowsAppends()) {
       throw new StorageException("the store is stopped");
+    }
+    if (sync && disks.isSyncStalled()) {
+      // Otherwise each writer would learn of the stall only by its own timeout.
+      throw new StorageException("every writable data directory has a stalled operation");
     }
     long pageBytes = 0;
     for (Source source : sources) {

@@ -31,6 +31,9 @@ final class Disk {
   /** A read is stalled after this many maintenance intervals, which is 2 s by default. */
   private static final int READ_STALL_TICKS = 4;
 
+  /** A disk is stalled after this part of its timeout, which is also 2 s by default. */
+  private static final int STALL_TIMEOUT_DIVISOR = 10;
+
   final Path directory;
   final DiskIo io;
   final BandwidthMeter bandwidth;
@@ -61,6 +64,7 @@ final class Disk {
   private volatile boolean failed;
   private volatile @Nullable Closeable directoryLock;
   private boolean hung;
+  private boolean stalled;
   private Space space = new Space(0, 0);
   private boolean checking;
   private int ticksSinceFailure;
@@ -80,6 +84,10 @@ final class Disk {
 
   boolean isHung() {
     return hung;
+  }
+
+  boolean isStalled() {
+    return stalled;
   }
 
   boolean isWritable() {
@@ -125,9 +133,11 @@ final class Disk {
   /** Detects a hang, refreshes the free space, and probes a failed disk now and then. */
   void tick() {
     StorageSettings settings = context.settings;
-    boolean timedOut =
-        io.advanceTick()
-            > Math.max(1, settings.diskTimeout().dividedBy(settings.maintenanceInterval()));
+    long ageTicks = io.advanceTick();
+    long timeoutTicks =
+        Math.max(1, settings.diskTimeout().dividedBy(settings.maintenanceInterval()));
+    stalled = ageTicks * STALL_TIMEOUT_DIVISOR >= timeoutTicks;
+    boolean timedOut = ageTicks > timeoutTicks;
     context.lock.defer(io.detectReadStall(READ_STALL_TICKS));
     if (timedOut && !hung) {
       String reason = "has not completed an operation within " + settings.diskTimeout();

@@ -59,6 +59,18 @@ final class DiskSet {
     return byteCount;
   }
 
+  /** Returns whether a group commit is in progress while every writable disk is stalled. */
+  boolean isSyncStalled() {
+    boolean syncing = false;
+    for (Disk disk : disks) {
+      if (disk.isWritable() && !disk.isStalled()) {
+        return false;
+      }
+      syncing |= disk.activeWrites.contains(WriteKind.SYNC);
+    }
+    return syncing;
+  }
+
   long getBytesPerSecond() {
     long bytesPerSecond = 0;
     for (Disk disk : disks) {

@@ -47,7 +47,7 @@ public final class LocalBlockStore implements BlockStore {
     catalog = new Catalog(context, this::releaseRun);
     checkpointer = new Checkpointer(context, catalog, disks, flusher);
     compactor = new Compactor(context, disks, writer, checkpointer);
-    appender = new Appender(context, catalog, buffer, flusher, checkpointer);
+    appender = new Appender(context, catalog, buffer, disks, flusher, checkpointer);
     reader = new Reader(context, catalog, buffer, disks);
     recovery = new Recovery(context, catalog, disks, checkpointer);
     preloader = new Preloader(context, buffer, disks);
