@@ -218,3 +218,9 @@ The rest was measured at `2f47cf0` or just before, without the last three fixes.
 
 The upgrade is shorter, probably because smaller runs leave less to flush (at most 24% dirty, against 43%). Its p99 is higher
 in two of three pairs, though at the level of the noise. One run had a read wait of 2.06 s, which was not diagnosed.
+
+### A hung server and `disk` durability
+
+The next audit found a job that waited twice for the 3 s stall timeout of a sync push, while all disks of one server hung.
+A shorter timeout would repeat more pushes under overload. The server now refuses sync pushes once all its disks have stalled
+for 2 s. It does so only while a group commit is active, so that slow background syncs alone cannot keep writers out.
