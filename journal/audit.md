@@ -370,14 +370,14 @@ no future, which removes the heap growth noted above. It no longer catches `Stor
 After this review, the limit returned to 60 minutes. Only an upgrade of more than 12 waves with 90 s restarts
 gets more: 5 minutes for each wave, also when no application has `disk` durability.
 
-## Gaps of that audit
+## Gaps of the audit of `6f3b31e`
 
 These runs used `3335306` and `3c44644`, on ten cores of a busy machine.
 
 ### The delays of seed 9202
 
 **The guess of starting executors was wrong: the cause was the JDK's TLS in cold JVMs.** Spark had run 20 jobs before the load started.
-The first 20 s of that seed were repeated, with `full_disk` only, on four cores instead of six so that the delay reproduces.
+The first 20 s of that seed were repeated, with `full_disk` only, on four cores so that the delay reproduces. One run on six had 3.2 s.
 
 | Variant | Longest delay of a replicated job during a fault | Runs that exited with 1 |
 |---|---|---|
@@ -429,3 +429,121 @@ One client wrote for 15 s at the rate of a `tbf` queue on the loopback device of
 
 All data was correct. A slow link repeats up to 24% of the pushes, and the limits of 5 s need bandwidth as well as CPU.
 The kernel has no `netem`, so packet loss remains unchecked.
+
+### Spark 4, larger buffers and several stopped domains
+
+Spark 4 had no violation under a kill, an upgrade and an erasure, once its job no longer depended on Scala 2.12. `overload --seed 93` gained
+`--stopped-domains`; the [table below](#overload) has the runs. A power loss of two domains at once failed four of eight jobs with
+`DataLossException` and gave no wrong answer. That is the documented limit, and that run exited with 1.
+
+## Audit of `6f25c84`
+
+Wire format 1, disk format 1. **No data promise was broken in any run. The runs that failed in the previous audit pass with their seeds,
+workloads and limits. The audit is still not clean:** [three results](#results-above-5-s) exceed 5 s. The burst on servers of `64e59f7` was not repeated.
+
+Each cluster had six cores of its own, beside three or four other clusters. Each command ran once on each commit. Two earlier candidates,
+`2f47cf0` and `60d7423`, failed and were replaced; their runs are listed too.
+
+| Run on `6f25c84` | Faults | Recorded jobs | Result |
+|---|---|---|---|
+| `faults`, seed 8101 and the new seed 29573 | 78 | 6,984 | No violation |
+| `faults --seed 9202 --spark-jobs 3`, with TLS and two executor processes | 39 | 4,613 | No violation |
+| The same with Spark 4 and the new seed 84127 | 39 | 3,824 | No violation |
+| The four overload kinds, seed 9205; the two `*_under_overload`, seed 7002 | 29 | 3,342 | No violation |
+| `--kinds hung_disk --disk-fraction 1`, seeds 9202 and 66301 | 16 | 1,418 | No violation |
+| A mixed fleet, clients of both versions and a rollback to `64e59f7`, with TLS | 5 | 1,434 | **Three writes of 5.4 to 5.6 s**, before the first upgrade |
+| `overload`, twelve runs | 36 | | **One exited with 1** |
+| Simulation: 2,500 seeds from 1,490,001; 60 with 30 servers from 920,001 | | 101,660 | No violation |
+| Simulation, a power loss before each disk operation: 1,092 runs | | 15,310 | No violation |
+| `SecurityIT`, `EveryMethodIT`, `RequestTest`, `TlsTest`, `StartupIT`, `FileDescriptorExhaustionIT` | | | All 35 tests pass |
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Saved means two memory copies or one disk copy | Acknowledgements on the wire, for every attempt and every block of a burst | Holds |
+| Saved blocks survive one failed domain and any planned restart | Histories | Holds |
+| Each committed byte is read once, and nothing else; no damaged data | Histories, with bit flips on disks and connections | Holds |
+| A loss is explicit and names the partition | 2,632 failed reads in the four full runs, each explained by an erasure or corruption | Holds |
+| No job fails in an upgrade | Histories | Holds |
+| A read waits at most 120 s | Histories. On `2f47cf0`, with the same reader: outages of 110 and 135 s | Holds |
+| One failure delays a replicated job by at most 5 s | Histories; at most 3.1 s | Holds |
+| Writes are redirected within 5 s | Histories; the wire, at most 2.9 s when one server stops under overload | Holds, except as [below](#results-above-5-s) |
+| Running jobs need no coordinator; data is deleted only on order or expiry | Coordinators killed or cut off for longer than the lease | Holds |
+| Spark 3.5 and 4 answer correctly and recompute only after a loss | 506 jobs; 28 maps were recomputed, all after a loss | Holds |
+| Adjacent versions work together, also with two TLS providers; a rollback keeps the data | The mixed fleet | Holds |
+| Isolation, roles, key rotation, host names | The tests above | Holds |
+| Repair starts as documented | [Repair delays](#repair-delays), on `3c44644`. On `60d7423`, one repair under overload took 6 s. | Holds |
+
+The report of seed 84127 lists 9.9 s under `leader_pause`. That write started 4 ms before the next fault erased every server.
+
+### Results above 5 s
+
+They are judged against `docs/guarantees.md` as it was at `6f25c84`. The requirement of 5 s is stated for planned upgrades.
+
+| Result | The requirements | The documented guarantees |
+|---|---|---|
+| Three of six overloaded servers are cut off at once: a redirect takes 5.66 s. The run exits with 1. | Not broken: no planned stop. A planned restart of three took 2.0 s. | Not broken: overload is excluded |
+| The client of `64e59f7` waits 5.4 to 5.6 s in its first 7 s with TLS, without a fault. The check exits with 1. | Not broken by this commit: every node was still `64e59f7`. The timing matches [its cold TLS](#the-delays-of-seed-9202). | The same |
+| Eight applications saturate 20 Mbit/s, and a server is killed. On `60d7423`, whose client is the same, the redirect took 5.5 s. One run on `6f25c84` had no block to redirect, but a stall of 8.8 s. | Not broken: no planned stop. One with a planned stop took 3.6 s. | **Broken as written:** the limit named only CPU. It now names bandwidth too, which narrows the guarantee and fixes nothing. |
+
+Under overload, recorded jobs still wait for flow control for longer than 5 s. The histories exempt those faults.
+
+### Overload
+
+`overload --seed 93`. Each cell has the longest redirect on the wire and the longest application stall, in seconds. Bold runs exited with 1.
+The first two columns had five cores.
+
+| Variation | `3c44644` | `ad8a753` | `2f47cf0` | `60d7423` | `6f25c84` | Longest attempt stall on `6f25c84` |
+|---|---|---|---|---|---|---|
+| Base | | | 2.9, 1.7 | 2.7, 1.7 | 2.3, 2.3 | 3.8 |
+| 64 applications | | 3.5, 4.3 | **2.9, 5.9** | 2.0, 2.6 | 2.9, 3.1 | 5.2 |
+| 128 windows | | 2.6, 3.0 | 3.0, 1.9 | 2.5, 1.6 | 2.2, 0.9 | 3.7 |
+| 256 windows | | 3.2, 1.9 | 2.9, 1.5 | 2.0, 1.2 | 1.9, 1.0 | 4.0 |
+| 32 and 64 windows | | | 2.7, 1.6 | 2.2, 1.5 | | |
+| `disk` durability | | **3.1, 10.2** | **2.8, 3.7**; the client's figure was 8.5 | 2.3, 3.2 | 2.1, 2.4 | 3.2 |
+| `replication=server` | | | 3.1, 1.3 | 2.2, 1.7 | 2.6, 1.9 | 3.6 |
+| A stop 15 s after the buffers filled | | | 0.2, 0.7 | 0.3, 0.5 | 0.3, 0.5 | 3.6 |
+| 128 MiB buffers | **5.3, 6.8** | **4.4, 5.7** | **2.3, 5.4** | 1.0, 2.6 | 2.0, 3.5 | 5.2 |
+| Two of six servers; two of twelve | 3.5, 3.8; 2.7, 2.4 | | | | | |
+| Three of six servers | **6.2, 4.7** | 4.3, 3.0 | 4.95, 2.9 | 4.7, 2.8 | **5.7, 3.6** | 5.1 |
+| The default outages, with seeds 93 and 51877 | | | 2.6, 2.1 | 2.9, 2.1 | | |
+| New seeds: 64 applications; `disk`; 128 MiB | | | | | 2.9, 3.0; 1.2, 3.1; 1.5, 2.0 | 4.7 |
+
+Smaller blocks and windows make both figures easier to meet, so the wait could have moved elsewhere. It has not: the attempt stall fell from up
+to 34 s to 5.2 s, and the time from the stop to the last save is similar. In the base case it is 19.4 to 23.3 s instead of 17.5 to 20.1 s,
+with 64 applications 32.5 to 37.5 s instead of 33.1 to 38.8 s.
+
+On `60d7423`, the [saturated link](#a-saturated-link) sent at most 2.15 copies. At 100 Mbit/s, redirects took at most 0.2 s and stalls 2.2 s.
+
+### Other runs on the replaced commits
+
+| Commit | No violation | Failed | Stopped for the next commit, without a verdict |
+|---|---|---|---|
+| `2f47cf0` | `faults` with seeds 8101, 62981, 35407, 9205 and the 4 MiB kinds; the mixed fleet with and without TLS; both long outages; 2,500 simulation seeds | See above | Seed 9202, two stopped domains, the simulation with 30 servers |
+| `60d7423` | Seeds 8101 and 9205; both mixed fleets; 2,560 simulation seeds; the security tests | **Seed 9202:** a job waited 6.06 s in total during `hung_disk` | Seeds 58213 and 77419, Spark 4, two stopped domains, the power loss before each operation |
+
+The corrected check of summed waits found that failure. `--kinds hung_disk --disk-fraction 1` reproduced it: each of a `disk` job's two writes
+waited for the 3 s timeout of a sync. On `3c44644` the same command failed with one write of 5.4 s. In `6f25c84`, a server whose disks have all
+stalled refuses such pushes, and the longest sum was 4.0 s.
+
+### Review of the changes since `64465b3`
+
+No loss, wrong answer, leak or hang was found by reading. Three risks were not measured:
+
+- A window whose blocks take a second to save stays near 256 KiB, which limits an application on a slow link or with slow syncs.
+- All repairs share one turn, so many waiting applications prolong the time with one copy. It was timed with eight only.
+- A client whose trust file has no P-521 key cannot reach nodes that have one, unless a documented property is set. `64e59f7` could.
+
+| Test that was changed | As strict? |
+|---|---|
+| `flushesTheSmallRunOfAnApplicationThatWaitsForCredits` was removed with its mechanism | Yes for starvation, which `aStreamOfSmallApplicationsDoesNotStarveALargeOneThatIsNeverFlushed` bounds in bytes. It tests the budget alone, not a server. |
+| `ClientWriteTest` expects three single-copy slices instead of one | Yes. The count is still exact, and the assertions on holders and syncs are the same. |
+| The simulation has one job thread for each seven servers | Yes. The checker, limits and arrivals are the same. Seeds with more servers are now other histories, 920,030 and 920,039 included. |
+| Only simulated upgrades get the longer timeout | Stricter |
+| `DelayCheck` adds up waits during consecutive faults | Stricter |
+
+### Not checked
+
+- Packet loss, and a change of the wire or disk format.
+- On `6f25c84` itself: the repair delays, the long outages, the mixed fleet without TLS, and real processes with several servers in a domain.
+- Overload with more than 12 servers, 64 applications or 128 MiB buffers.
+- Single runs give no distribution: three stopped servers passed three times before they failed.
