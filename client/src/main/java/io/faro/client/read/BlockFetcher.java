@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.faro.client.BlockBatch;
 import io.faro.client.ClientSettings;
+import io.faro.client.session.ClientContext;
 import io.faro.client.session.ClientMetrics;
 import io.faro.client.session.ServerLink;
 import io.faro.client.session.ServerTable;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
+import io.faro.core.runtime.EventLoop;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.ErrorCode;
@@ -16,10 +18,13 @@ import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.Unpooled;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,9 +42,28 @@ final class BlockFetcher {
   /** The prefetched batches, the one that the caller holds, and the locator's inline blocks. */
   private static final int BATCHES_PER_BUFFER = PREFETCHED_BATCH_COUNT + 2;
 
+  /** How often a fetch is checked. A faster one shows that the client's link is not saturated. */
+  private static final Duration FAILOVER_INTERVAL = Duration.ofSeconds(2);
+
   /** A half-open range of {@link #blocks}. */
   private record Batch(int start, int end) {}
 
+  /** A request in flight. It is abandoned when its blocks are searched elsewhere. */
+  private static final class Fetch {
+    final ServerLink link;
+    final int[] blocks;
+    final long startNanos;
+    EventLoop.@Nullable Timer failoverTimer;
+    boolean abandoned;
+
+    Fetch(ServerLink link, int[] blocks, long startNanos) {
+      this.link = link;
+      this.blocks = blocks;
+      this.startNanos = startNanos;
+    }
+  }
+
+  private final ClientContext context;
   private final ServerTable servers;
   private final ShuffleKey shuffle;
   private final BlockTable table;
@@ -48,8 +72,10 @@ final class BlockFetcher {
   private final int[] blocks;
   private final int maxBatchBytes;
   private final Deque<Batch> batches = new ArrayDeque<>();
+  private final List<Fetch> fetches = new ArrayList<>();
   private int batchedCount;
   private int loadedCount;
+  private boolean mayBeSaturated;
   private boolean closed;
 
   BlockFetcher(
@@ -58,13 +84,14 @@ final class BlockFetcher {
       BlockTable table,
       BlockLocator locator,
       Runnable onLoaded) {
+    this.context = servers.getContext();
     this.servers = servers;
     this.shuffle = shuffle;
     this.table = table;
     this.locator = locator;
     this.onLoaded = onLoaded;
     this.blocks = table.listBlocksInOrder();
-    this.maxBatchBytes = computeBatchBytes(servers.getContext().settings());
+    this.maxBatchBytes = computeBatchBytes(context.settings());
     addBatches();
   }
 
@@ -104,6 +131,11 @@ final class BlockFetcher {
     batches.forEach(this::fetchLocatedBlocks);
   }
 
+  /** Returns whether a fetch waits on a connection with a backlog. */
+  boolean isTransferring() {
+    return fetches.stream().anyMatch(fetch -> fetch.link.hasBacklog());
+  }
+
   void close() {
     closed = true;
   }
@@ -141,7 +173,7 @@ final class BlockFetcher {
     if (link == null) {
       RpcException failure =
           new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "it was removed from the cluster");
-      servers.getContext().loop().execute(() -> onFailed(serverId, requestedBlocks, failure));
+      context.loop().execute(() -> onFailed(serverId, requestedBlocks, failure));
       return;
     }
     FetchRequest request =
@@ -151,25 +183,70 @@ final class BlockFetcher {
             .setBlockIndex(encodeEntries(requestedBlocks))
             .setFailOnStall(locator.shouldFailOnStall(serverId))
             .build();
+    Fetch fetch = new Fetch(link, requestedBlocks, context.getNanos());
+    fetches.add(fetch);
+    if (locator.isReplicated() && !mayBeSaturated) {
+      fetch.failoverTimer =
+          context.loop().scheduleRepeating(FAILOVER_INTERVAL, () -> failOverIfSlow(fetch));
+    }
     link.call(
         Methods.FETCH,
         request,
         Unpooled.EMPTY_BUFFER,
         reply -> new ReceivedBlocks(shuffle, reply.payload()),
-        payload -> onFetched(link, requestedBlocks, payload),
+        payload -> {
+          removeFetch(fetch);
+          onFetched(fetch, payload);
+        },
         failure -> {
-          link.recordSlowRead();
-          onFailed(serverId, requestedBlocks, failure);
+          removeFetch(fetch);
+          abandonFetch(fetch, failure);
         });
   }
 
-  private void onFetched(ServerLink link, int[] requestedBlocks, ReceivedBlocks payload) {
+  private void removeFetch(Fetch fetch) {
+    fetches.remove(fetch);
+    if (fetch.failoverTimer != null) {
+      fetch.failoverTimer.cancel();
+    }
+  }
+
+  /**
+   * A request does not time out while its connection has a backlog. The other replica is tried at
+   * once if no other connection has one, and otherwise after the request timeout. Later fetches
+   * stay if they are slow too, since the client's own link may be the cause.
+   */
+  private void failOverIfSlow(Fetch fetch) {
+    if (!fetch.abandoned
+        && fetch.link.hasBacklog()
+        && (servers.countBackloggedLinks() == 1
+            || context.hasElapsed(fetch.startNanos, context.settings().requestTimeout()))) {
+      mayBeSaturated = true;
+      abandonFetch(fetch, new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, "its connection is slow"));
+    }
+  }
+
+  private void abandonFetch(Fetch fetch, RpcException failure) {
+    if (!fetch.abandoned) {
+      fetch.abandoned = true;
+      fetch.link.recordSlowRead();
+      onFailed(fetch.link.getServerId(), fetch.blocks, failure);
+    }
+  }
+
+  private void onFetched(Fetch fetch, ReceivedBlocks payload) {
     if (closed) {
       payload.buffer.release();
       return;
     }
+    mayBeSaturated &= context.hasElapsed(fetch.startNanos, FAILOVER_INTERVAL);
     table.addBlocks(payload);
-    int[] absentBlocks = Arrays.stream(requestedBlocks).filter(table::isFetching).toArray();
+    ServerLink link = fetch.link;
+    // The blocks of an abandoned fetch may be in another one.
+    int[] absentBlocks =
+        fetch.abandoned
+            ? new int[0]
+            : Arrays.stream(fetch.blocks).filter(table::isFetching).toArray();
     if (payload.corrupt && absentBlocks.length > 1) {
       // A corrupt length hides the valid blocks after it. Bisection isolates the corrupt ones.
       int middle = absentBlocks.length / 2;
@@ -196,7 +273,7 @@ final class BlockFetcher {
 
   private void reportCorruption(ServerLink link, int[] corruptBlocks) {
     LOG.warn("A block of {} from {} failed its checksum; reading another copy", shuffle, link);
-    servers.getContext().metrics().add(ClientMetrics.Counter.CORRUPT_BLOCKS, corruptBlocks.length);
+    context.metrics().add(ClientMetrics.Counter.CORRUPT_BLOCKS, corruptBlocks.length);
     CorruptionReport report =
         CorruptionReport.newBuilder()
             .setApplicationId(shuffle.applicationId())

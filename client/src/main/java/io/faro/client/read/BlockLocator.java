@@ -135,8 +135,11 @@ final class BlockLocator {
 
   /** Returns the {@code fail_on_stall} field of a request to {@code serverId}. */
   boolean shouldFailOnStall(int serverId) {
-    return handle.getPlacement(0).durability() == Durability.REPLICATED
-        && history.canFailOver(serverId);
+    return isReplicated() && history.canFailOver(serverId);
+  }
+
+  boolean isReplicated() {
+    return handle.getPlacement(0).durability() == Durability.REPLICATED;
   }
 
   /** Records that the read has delivered blocks, so that a later loss needs its own passes. */
@@ -149,6 +152,11 @@ final class BlockLocator {
   /** Returns whether the search in progress has met a server that failed or does not answer. */
   boolean isDelayed() {
     return delayed;
+  }
+
+  /** Returns whether a request waits on a connection with a backlog. */
+  boolean isTransferring() {
+    return history.hasBackloggedRequest();
   }
 
   String getLastProblem() {

@@ -43,7 +43,8 @@ public final class PrefetchingReader implements ShuffleReader, BlockLocator.List
     this.locator =
         new BlockLocator(
             servers, handle, table, BlockFetcher.computeBatchBytes(context.settings()), this);
-    this.waitBudget = new WaitBudget(servers, locator::searchAllServers, this::onTimeout);
+    this.waitBudget =
+        new WaitBudget(servers, this::isTransferring, locator::searchAllServers, this::onTimeout);
   }
 
   /** Starts to locate and prefetch. */
@@ -127,6 +128,10 @@ public final class PrefetchingReader implements ShuffleReader, BlockLocator.List
 
   private int[] listPartitions(int[] streams) {
     return Arrays.stream(streams).map(table.getRequest()::getPartition).distinct().toArray();
+  }
+
+  private boolean isTransferring() {
+    return locator.isTransferring() || (fetcher != null && fetcher.isTransferring());
   }
 
   private void onTimeout() {

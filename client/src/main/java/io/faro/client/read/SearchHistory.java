@@ -88,6 +88,10 @@ final class SearchHistory {
     return false;
   }
 
+  boolean hasBackloggedRequest() {
+    return requestStartNanos.keySet().stream().anyMatch(ServerLink::hasBacklog);
+  }
+
   void startRequest(ServerLink link) {
     requestStartNanos.put(link, context.getNanos());
   }

@@ -8,10 +8,13 @@ import io.faro.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the total time that the caller of one read waits for unavailable servers. A wait counts in
- * full if a failure delays any part of it. Confined to the client's loop.
+ * Limits the total time that the caller of one read waits for unavailable servers. If a failure
+ * delays any part of a wait, it counts in full, except for slow transfers. Confined to the client's
+ * loop.
  */
 final class WaitBudget {
   /** Keeps a late timer from exceeding the timeout. */
@@ -20,18 +23,35 @@ final class WaitBudget {
   /** The last tenth of the timeout is for a search of all servers. */
   private static final int FINAL_SEARCH_DIVISOR = 10;
 
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+
   private final ClientContext context;
   private final WaitRecorder recorder;
+  private final BooleanSupplier isTransferring;
   private final Runnable onAlmostExpired;
   private final Runnable onExpired;
   private final List<EventLoop.Timer> timers = new ArrayList<>();
-  private boolean waiting;
+
+  /** Runs during a wait. */
+  private EventLoop.@Nullable Timer sampleTimer;
+
   private long waitStartNanos;
+  private long transferNanos;
   private long usedNanos;
 
-  WaitBudget(ServerTable servers, Runnable onAlmostExpired, Runnable onExpired) {
+  /**
+   * Creates an unused budget.
+   *
+   * @param isTransferring whether a request of the read waits on a connection with a backlog
+   */
+  WaitBudget(
+      ServerTable servers,
+      BooleanSupplier isTransferring,
+      Runnable onAlmostExpired,
+      Runnable onExpired) {
     this.context = servers.getContext();
     this.recorder = servers.getWaitRecorder();
+    this.isTransferring = isTransferring;
     this.onAlmostExpired = onAlmostExpired;
     this.onExpired = onExpired;
   }
@@ -41,40 +61,64 @@ final class WaitBudget {
   }
 
   void startWait() {
-    if (!waiting) {
-      waiting = true;
+    if (sampleTimer == null) {
+      sampleTimer = context.loop().scheduleRepeating(SAMPLE_INTERVAL, this::sampleTransfer);
       waitStartNanos = context.getNanos();
+      transferNanos = 0;
     }
   }
 
   /** Charges the current wait, if any, to the budget. */
   void markDelayed() {
-    if (waiting && timers.isEmpty()) {
-      long timeoutNanos = context.settings().readTimeout().toNanos();
-      long remainingNanos =
-          timeoutNanos - usedNanos - (context.getNanos() - waitStartNanos) - TIMER_MARGIN_NANOS;
-      scheduleTimer(remainingNanos - timeoutNanos / FINAL_SEARCH_DIVISOR, onAlmostExpired);
-      // Even with no time left, a failover to an available replica gets its chance.
-      scheduleTimer(Math.max(remainingNanos, TIMER_MARGIN_NANOS), onExpired);
+    if (sampleTimer != null && timers.isEmpty()) {
+      scheduleTimers();
     }
   }
 
   void endWait() {
-    if (!waiting) {
+    if (sampleTimer == null) {
       return;
     }
-    waiting = false;
-    long waitNanos = context.getNanos() - waitStartNanos;
-    recorder.addWait(timers.isEmpty() ? WaitCause.FETCH : WaitCause.READ_UNAVAILABLE, waitNanos);
+    sampleTimer.cancel();
+    sampleTimer = null;
+    long chargedNanos = timers.isEmpty() ? 0 : getChargeableNanos();
+    recorder.addWait(WaitCause.FETCH, context.getNanos() - waitStartNanos - chargedNanos);
     if (!timers.isEmpty()) {
-      usedNanos += waitNanos;
+      recorder.addWait(WaitCause.READ_UNAVAILABLE, chargedNanos);
+      usedNanos += chargedNanos;
       context.metrics().recordReadWait(usedNanos);
-      timers.forEach(EventLoop.Timer::cancel);
-      timers.clear();
+      cancelTimers();
     }
+  }
+
+  private void sampleTransfer() {
+    if (isTransferring.getAsBoolean()) {
+      transferNanos += SAMPLE_INTERVAL.toNanos();
+      if (!timers.isEmpty()) {
+        cancelTimers();
+        scheduleTimers();
+      }
+    }
+  }
+
+  private long getChargeableNanos() {
+    return Math.max(0, context.getNanos() - waitStartNanos - transferNanos);
+  }
+
+  private void scheduleTimers() {
+    long timeoutNanos = context.settings().readTimeout().toNanos();
+    long remainingNanos = timeoutNanos - usedNanos - getChargeableNanos() - TIMER_MARGIN_NANOS;
+    scheduleTimer(remainingNanos - timeoutNanos / FINAL_SEARCH_DIVISOR, onAlmostExpired);
+    // Even with no time left, a failover to an available replica gets its chance.
+    scheduleTimer(Math.max(remainingNanos, TIMER_MARGIN_NANOS), onExpired);
   }
 
   private void scheduleTimer(long delayNanos, Runnable task) {
     timers.add(context.loop().schedule(Duration.ofNanos(Math.max(0, delayNanos)), task));
+  }
+
+  private void cancelTimers() {
+    timers.forEach(EventLoop.Timer::cancel);
+    timers.clear();
   }
 }

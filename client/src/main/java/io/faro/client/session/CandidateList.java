@@ -13,6 +13,9 @@ import java.util.List;
 public final class CandidateList {
   private static final int MAX_LISTS_PER_SERVER = 5;
 
+  /** Fewer than the 12 candidates whose failure makes a holder check its copies. */
+  private static final int SPARE_LIMIT = 8;
+
   private final ServerTable table;
   private final GroupPlacement placement;
   private final Placement message;
@@ -41,6 +44,16 @@ public final class CandidateList {
 
   public int getPrimaryCount() {
     return Math.min(GroupPlacement.PRIMARY_CANDIDATE_COUNT, size());
+  }
+
+  /** Returns how many candidates a writer may use although the primaries have not failed. */
+  public int getSpareLimit() {
+    return Math.min(SPARE_LIMIT, size());
+  }
+
+  /** Repair notices a copy on a server that is reported dead only among the primaries. */
+  public boolean isEligibleSpare(int index) {
+    return index < getPrimaryCount() || !getLink(index).isReportedDead();
   }
 
   /**

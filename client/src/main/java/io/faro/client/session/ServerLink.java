@@ -91,6 +91,18 @@ public final class ServerLink {
     return isWritable() || (getConnection() != null && phase == ServerPhase.SERVER_PHASE_DRAINING);
   }
 
+  /** Returns whether the open connection may soon end because the server is silent. */
+  public boolean isSuspected() {
+    RpcConnection openConnection = getConnection();
+    return openConnection != null && openConnection.isSuspected();
+  }
+
+  /** Returns whether responses are arriving, but so slowly that others may wait behind them. */
+  public boolean hasBacklog() {
+    RpcConnection openConnection = getConnection();
+    return openConnection != null && openConnection.hasBacklog();
+  }
+
   public boolean isSlowForReads() {
     return !context.hasElapsed(slowReadNanos, SLOW_READ_PENALTY);
   }
@@ -131,6 +143,15 @@ public final class ServerLink {
   public void probeIfDue() {
     if (!isWritable() && (!failed || context.getNanos() >= nextProbeNanos)) {
       probe();
+    }
+  }
+
+  /** Also probes a writable server, if it has not answered for {@code maxAge}. */
+  public void probeIfIdle(Duration maxAge) {
+    if (isWritable() && context.hasElapsed(lastResponseNanos, maxAge)) {
+      probe();
+    } else {
+      probeIfDue();
     }
   }
 

@@ -70,6 +70,9 @@ final class CopySelector {
       probing |= awaitsProbe(index, primarySinceNanos);
     }
     if (probing) {
+      if (slice.isOverdue(nowNanos)) {
+        claimConnectedSpares();
+      }
       return toSelection();
     }
     long fallbackSinceNanos =
@@ -81,6 +84,16 @@ final class CopySelector {
       claim(index, FALLBACK_CONNECT_WAIT);
     }
     return isFullyClaimed() || probing ? toSelection() : selectSingleCopy();
+  }
+
+  private void claimConnectedSpares() {
+    for (int index = candidates.getPrimaryCount();
+        index < candidates.getSpareLimit() && !isFullyClaimed();
+        index++) {
+      if (candidates.isEligibleSpare(index)) {
+        claim(index, Duration.ZERO);
+      }
+    }
   }
 
   private void claim(int index, Duration connectWait) {

@@ -36,8 +36,7 @@ final class PushQueue {
   private static final int WINDOW_PUSH_COUNT = 4;
 
   private static final int MAX_SLICES_PER_PUSH = 4096;
-  private static final Duration STALL_TIMEOUT = Duration.ofMillis(500);
-  private static final Duration SYNC_STALL_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CREDIT_STALL_TIMEOUT = Duration.ofMillis(500);
 
   /** How long a stall or a congestion signal describes the server. */
   private static final Duration SIGNAL_LIFETIME = Duration.ofSeconds(2);
@@ -56,6 +55,7 @@ final class PushQueue {
   private final ClientContext context;
   private final long applicationId;
   private final WriteWindow window;
+  private final PushLatencies latencies;
   private final ServerLink link;
   private final Listener listener;
   private final boolean redirected;
@@ -82,10 +82,12 @@ final class PushQueue {
   PushQueue(
       ServerTable servers,
       WriteWindow window,
+      PushLatencies latencies,
       ServerLink link,
       boolean redirected,
       Listener listener) {
     this.window = window;
+    this.latencies = latencies;
     this.redirected = redirected;
     this.context = servers.getContext();
     this.applicationId = servers.getApplicationId();
@@ -136,7 +138,7 @@ final class PushQueue {
   boolean isDelayed(Slice.Copy copy) {
     return copy.isQueued()
         ? isDelaying()
-        : context.hasElapsed(copy.sendNanos, getStallTimeout(copy.sync));
+        : context.hasElapsed(copy.sendNanos, latencies.getStallTimeout(copy.sync));
   }
 
   /** Returns whether nothing suggests that the server would delay more pushes. */
@@ -177,7 +179,7 @@ final class PushQueue {
         Math.max(
             queuedCopies.first().slice.byteCount,
             (int) Math.min(queuedBytes, window.getQuantumBytes()));
-    long stallDeadline = startRequest(STALL_TIMEOUT);
+    long stallDeadline = startRequest(CREDIT_STALL_TIMEOUT);
     creditPending = true;
     link.call(
         Methods.ACQUIRE_CREDIT,
@@ -244,7 +246,7 @@ final class PushQueue {
     }
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     int byteCount = payload.readableBytes();
-    long stallDeadline = startRequest(getStallTimeout(sync));
+    long stallDeadline = startRequest(latencies.getStallTimeout(sync));
     inFlightBytes += byteCount;
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
     link.call(
@@ -255,6 +257,7 @@ final class PushQueue {
         response -> {
           inFlightBytes -= byteCount;
           acknowledgementNanos = context.getNanos();
+          latencies.recordLatency(sync, acknowledgementNanos - nowNanos);
           link.recordAcceptedPush();
           setCongested(response.getCongested());
           finishRequest(stallDeadline);
@@ -301,10 +304,6 @@ final class PushQueue {
     queuedCopies.clear();
     queuedBytes = 0;
     return copies;
-  }
-
-  private static Duration getStallTimeout(boolean sync) {
-    return sync ? SYNC_STALL_TIMEOUT : STALL_TIMEOUT;
   }
 
   private void onRequestFailed(

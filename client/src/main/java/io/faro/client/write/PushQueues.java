@@ -1,6 +1,6 @@
 package io.faro.client.write;
 
-import io.faro.client.session.CandidateList;
+import io.faro.client.WaitCause;
 import io.faro.client.session.ServerLink;
 import io.faro.client.session.ServerTable;
 import java.util.HashMap;
@@ -15,11 +15,17 @@ final class PushQueues {
 
   private final ServerTable servers;
   private final WriteWindow window;
+  private final PushLatencies latencies;
   private final PushQueue.Listener listener;
   private final Map<Key, PushQueue> queues = new HashMap<>();
   private long lastSequence;
 
-  PushQueues(ServerTable servers, WriteWindow window, PushQueue.Listener listener) {
+  PushQueues(
+      ServerTable servers,
+      WriteWindow window,
+      PushLatencies latencies,
+      PushQueue.Listener listener) {
+    this.latencies = latencies;
     this.window = window;
     this.servers = servers;
     this.listener = listener;
@@ -42,36 +48,44 @@ final class PushQueues {
     return getQueue(copy).remove(copy);
   }
 
-  void scheduleDrains() {
-    queues.values().forEach(PushQueue::scheduleDrain);
+  /** Adds a new copy to its slice and to its server's queue. */
+  void enqueue(Slice.Copy copy) {
+    copy.slice.copies.add(copy);
+    add(copy);
   }
 
-  boolean isAnyDelaying() {
-    return queues.values().stream().anyMatch(PushQueue::isDelaying);
+  /** Removes a queued copy from its slice and from its server's queue. */
+  void cancel(Slice.Copy copy) {
+    copy.slice.copies.remove(copy);
+    copy.slice.earlierLinks.add(copy.link);
+    remove(copy);
   }
 
-  /**
-   * Returns the index of the first of {@code candidateCount} candidates that could take a further
-   * copy of {@code slice} without delay, or -1. It probes those that are not connected.
-   */
-  int findSpare(Slice slice, CandidateList candidates, int candidateCount) {
-    for (int index = 0; index < Math.min(candidateCount, candidates.size()); index++) {
-      ServerLink link = candidates.getLink(index);
-      // Repair notices a copy on a server that is reported dead only among the primaries.
-      boolean eligible = index < candidates.getPrimaryCount() || !link.isReportedDead();
-      if (eligible && !slice.hasCopyInDomain(link.getDomain())) {
-        link.probeIfDue();
-        if (link.isWritable() && getQueue(link, slice.isRedirected()).hasHeadroom()) {
-          return index;
+  /** Records that {@code slice} lost a server at {@code nanos}, and moves its queued copies. */
+  void markRedirected(Slice slice, long nanos) {
+    if (!slice.isRedirected()) {
+      slice.waitCause = WaitCause.WRITE_REDIRECT;
+      slice.redirectStartNanos = nanos;
+      for (Slice.Copy copy : slice.copies) {
+        if (remove(copy)) {
+          add(copy);
         }
       }
     }
-    return -1;
+  }
+
+  /** Returns whether {@code link} could take a further copy of {@code slice} without delay. */
+  boolean hasHeadroom(ServerLink link, Slice slice) {
+    return link.isWritable() && getQueue(link, slice.isRedirected()).hasHeadroom();
+  }
+
+  void scheduleDrains() {
+    queues.values().forEach(PushQueue::scheduleDrain);
   }
 
   private PushQueue getQueue(ServerLink link, boolean redirected) {
     return queues.computeIfAbsent(
         new Key(link.getServerId(), redirected),
-        key -> new PushQueue(servers, window, link, redirected, listener));
+        key -> new PushQueue(servers, window, latencies, link, redirected, listener));
   }
 }

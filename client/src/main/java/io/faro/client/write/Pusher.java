@@ -1,8 +1,6 @@
 package io.faro.client.write;
 
 import io.faro.client.Replication;
-import io.faro.client.WaitCause;
-import io.faro.client.session.CandidateList;
 import io.faro.client.session.ClientContext;
 import io.faro.client.session.ClientMetrics;
 import io.faro.client.session.ServerLink;
@@ -28,25 +26,13 @@ import org.jspecify.annotations.Nullable;
 public final class Pusher implements PushQueue.Listener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(25);
 
-  /**
-   * An idle connection outlives a server that lost power. So an acknowledgement counts only if its
-   * server has answered at most this long before the second one, which is shorter than any restart
-   * and repair.
-   */
-  private static final Duration MAX_ACKNOWLEDGEMENT_SILENCE = Duration.ofMillis(250);
-
   private static final Duration EARLIER_SERVER_PROBE_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_CORRUPT_PUSHES = 5;
-
-  /** A redirect of this age may use more than three servers, to meet its limit of 5 s. */
-  private static final Duration OVERDUE_REDIRECT_AGE = Duration.ofSeconds(1);
-
-  /** Fewer than the 12 candidates whose failure makes a holder check its copies. */
-  private static final int OVERDUE_CANDIDATE_COUNT = 8;
 
   private final ClientContext context;
   private final ServerTable servers;
   private final PushQueues queues;
+  private final Hedger hedger;
   private final WriteWindow window;
   private final WriteTimeouts timeouts;
   private final Set<Slice> assignedSlices = new LinkedHashSet<>();
@@ -62,8 +48,10 @@ public final class Pusher implements PushQueue.Listener {
   public Pusher(ServerTable servers) {
     this.context = servers.getContext();
     this.servers = servers;
-    this.window = new WriteWindow(context);
-    this.queues = new PushQueues(servers, window, this);
+    PushLatencies latencies = new PushLatencies();
+    this.window = new WriteWindow(context, latencies);
+    this.queues = new PushQueues(servers, window, latencies, this);
+    this.hedger = new Hedger(servers, queues, latencies);
     this.timeouts = new WriteTimeouts(servers, queues);
   }
 
@@ -134,7 +122,7 @@ public final class Pusher implements PushQueue.Listener {
       failAttempt(slice, copy.link + ": " + failure.getMessage());
       return;
     }
-    markRedirected(slice, copy.isQueued() ? context.getNanos() : copy.sendNanos);
+    queues.markRedirected(slice, copy.isQueued() ? context.getNanos() : copy.sendNanos);
     advanceSlice(slice);
   }
 
@@ -181,7 +169,7 @@ public final class Pusher implements PushQueue.Listener {
     }
     blockedSlices.remove(slice);
     if (slice.copies.removeIf(Slice.Copy::isStale)) {
-      markRedirected(slice, context.getNanos());
+      queues.markRedirected(slice, context.getNanos());
     }
     int memoryCopyCount = 0;
     for (Slice.Copy copy : slice.copies) {
@@ -205,8 +193,7 @@ public final class Pusher implements PushQueue.Listener {
     int confirmedCount = 0;
     for (Slice.Copy copy : slice.copies) {
       if (copy.acknowledged) {
-        if (slice.acknowledgementNanos - copy.link.getLastResponseNanos()
-            > MAX_ACKNOWLEDGEMENT_SILENCE.toNanos()) {
+        if (copy.needsConfirmation()) {
           copy.link.probe();
         } else {
           confirmedCount++;
@@ -231,86 +218,33 @@ public final class Pusher implements PushQueue.Listener {
     List<Slice.Copy> newCopies = selection.newCopies();
     if (context.settings().replication() == Replication.SERVER && newCopies.size() == 2) {
       newCopies.get(0).forwardedCopy = newCopies.get(1);
-      enqueueCopy(newCopies.get(0));
+      queues.enqueue(newCopies.get(0));
     } else {
-      newCopies.forEach(this::enqueueCopy);
+      newCopies.forEach(queues::enqueue);
     }
     if (selection.degraded()) {
-      markRedirected(slice, context.getNanos());
+      queues.markRedirected(slice, context.getNanos());
     }
     if (selection.complete()) {
-      bypassStalledServers(slice);
+      hedger.bypassStalledServers(slice);
     } else {
       blockedSlices.add(slice);
     }
   }
 
-  /** Sends a copy to a spare candidate, for each server that delays the slice. */
-  private void bypassStalledServers(Slice slice) {
-    // A queued copy that moves is replaced by one at the end of the list.
-    for (int index = slice.copies.size() - 1; index >= 0; index--) {
-      Slice.Copy copy = slice.copies.get(index);
-      if (!copy.acknowledged && queues.getQueue(copy).isDelayed(copy)) {
-        bypassServer(copy);
-      }
-    }
-  }
-
   /**
-   * A slice moves once, to the spare primary candidate. When the whole fleet is slow, no spare has
-   * headroom and nothing moves. Only an overdue redirect moves again, and beyond the primaries. A
-   * sent copy is repeated only if the others are acknowledged; otherwise the client may be the slow
-   * part.
+   * Moves the group's later slices, and those that are still queued, to {@code splitLevel}. A
+   * redirect keeps its position.
    */
-  private void bypassServer(Slice.Copy copy) {
-    Slice slice = copy.slice;
-    boolean overdue =
-        slice.isRedirected()
-            && copy.isQueued()
-            && context.hasElapsed(slice.redirectStartNanos, OVERDUE_REDIRECT_AGE);
-    if ((slice.hedged && !overdue) || (!copy.isQueued() && !slice.awaitsOnly(copy))) {
-      return;
-    }
-    if (copy.forwardedCopy != null && slice.copies.size() == 1) {
-      enqueueCopy(copy.forwardedCopy);
-      copy.forwardedCopy = null;
-    }
-    CandidateList candidates = servers.getCandidates(slice.placement);
-    int spareIndex =
-        queues.findSpare(
-            slice, candidates, overdue ? OVERDUE_CANDIDATE_COUNT : candidates.getPrimaryCount());
-    if (spareIndex >= 0) {
-      slice.hedged = true;
-      if (copy.isQueued()) {
-        cancelCopy(copy);
-      } else {
-        markRedirected(slice, copy.sendNanos);
-      }
-      enqueueCopy(new Slice.Copy(slice, candidates, spareIndex, copy.sync));
-    }
-  }
-
-  /** Records that {@code slice} lost a server at {@code nanos}, and moves its queued copies. */
-  private void markRedirected(Slice slice, long nanos) {
-    if (!slice.isRedirected()) {
-      slice.waitCause = WaitCause.WRITE_REDIRECT;
-      slice.redirectStartNanos = nanos;
-      for (Slice.Copy copy : slice.copies) {
-        if (queues.remove(copy)) {
-          queues.add(copy);
-        }
-      }
-    }
-  }
-
-  /** Moves the group's later slices, and those that are still queued, to {@code splitLevel}. */
   private void raiseSplitLevel(GroupPlacement group, int splitLevel) {
     if (!servers.getCandidates(group).raiseSplitLevel(splitLevel)) {
       return;
     }
     for (Slice slice : List.copyOf(assignedSlices)) {
-      if (slice.group.equals(group) && slice.copies.stream().allMatch(Slice.Copy::isQueued)) {
-        List.copyOf(slice.copies).forEach(this::cancelCopy);
+      if (slice.group.equals(group)
+          && !slice.isRedirected()
+          && slice.copies.stream().allMatch(Slice.Copy::isQueued)) {
+        List.copyOf(slice.copies).forEach(queues::cancel);
         advanceSlice(slice);
       }
     }
@@ -343,9 +277,8 @@ public final class Pusher implements PushQueue.Listener {
     }
     retryBlockedSlices();
     List.copyOf(assignedSlices).forEach(this::checkEarlierServers);
-    if (queues.isAnyDelaying()) {
-      assignedSlices.forEach(this::bypassStalledServers);
-    }
+    assignedSlices.forEach(hedger::probeCandidatesIfSuspected);
+    assignedSlices.forEach(hedger::bypassStalledServers);
     if (context.hasElapsed(
         lastTimeoutCheckNanos, context.settings().writeTimeout().dividedBy(100))) {
       lastTimeoutCheckNanos = context.getNanos();
@@ -361,7 +294,7 @@ public final class Pusher implements PushQueue.Listener {
   private void checkEarlierServers(Slice slice) {
     for (ServerLink link : slice.earlierLinks) {
       if (link.hasFailed()) {
-        markRedirected(slice, context.getNanos());
+        queues.markRedirected(slice, context.getNanos());
       } else if (context.hasElapsed(link.getLastResponseNanos(), EARLIER_SERVER_PROBE_INTERVAL)) {
         link.probe();
       }
@@ -384,17 +317,6 @@ public final class Pusher implements PushQueue.Listener {
       buffer.attempt.fail(problem);
       dropSlicesOf(buffer.attempt);
     }
-  }
-
-  private void enqueueCopy(Slice.Copy copy) {
-    copy.slice.copies.add(copy);
-    queues.add(copy);
-  }
-
-  private void cancelCopy(Slice.Copy copy) {
-    copy.slice.copies.remove(copy);
-    copy.slice.earlierLinks.add(copy.link);
-    queues.remove(copy);
   }
 
   private void failAttempt(Slice slice, String problem) {

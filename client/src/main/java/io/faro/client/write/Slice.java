@@ -8,6 +8,7 @@ import io.faro.core.placement.GroupPlacement;
 import io.faro.transport.proto.Placement;
 import io.faro.transport.rpc.RpcConnection;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,16 @@ import org.jspecify.annotations.Nullable;
  * client's loop.
  */
 final class Slice {
+  private static final Duration OVERDUE_AGE = Duration.ofMillis(1500);
+  private static final Duration OVERDUE_REDIRECT_AGE = Duration.ofSeconds(1);
+
+  /**
+   * An idle connection outlives a server that lost power. So an acknowledgement counts only if its
+   * server has answered at most this long before the second one, which is shorter than any restart
+   * and repair.
+   */
+  private static final Duration MAX_ACKNOWLEDGEMENT_SILENCE = Duration.ofMillis(250);
+
   final AttemptProgress attempt;
 
   /** The group's placement at split level 0. */
@@ -89,6 +100,13 @@ final class Slice {
     return waitCause == WaitCause.WRITE_REDIRECT;
   }
 
+  /** Returns whether the slice may use more than three servers, to meet its limit of 5 s. */
+  boolean isOverdue(long nowNanos) {
+    return isRedirected()
+        ? nowNanos - redirectStartNanos >= OVERDUE_REDIRECT_AGE.toNanos()
+        : nowNanos - assignmentNanos >= OVERDUE_AGE.toNanos();
+  }
+
   /** The slice on its way to one server, or acknowledged by it. */
   static final class Copy {
     final Slice slice;
@@ -118,6 +136,12 @@ final class Slice {
       this.placement = candidates.getMessage();
       this.candidateIndex = candidateIndex;
       this.sync = sync;
+    }
+
+    /** Returns whether the copy's server must answer again before its acknowledgement counts. */
+    boolean needsConfirmation() {
+      return slice.acknowledgementNanos - link.getLastResponseNanos()
+          > MAX_ACKNOWLEDGEMENT_SILENCE.toNanos();
     }
 
     boolean isQueued() {

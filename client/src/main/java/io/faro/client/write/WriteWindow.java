@@ -28,7 +28,13 @@ final class WriteWindow {
   private static final int MAX_SLICE_BYTES =
       2 * (BlockFormat.HEADER_BYTES + GroupBuffer.MAX_PAYLOAD_BYTES);
 
+  /** Above this push latency, the minimum window shrinks in proportion. */
+  private static final Duration FULL_MINIMUM_LATENCY = Duration.ofMillis(50);
+
+  private static final double MAX_MINIMUM_DIVISOR = 4;
+
   private final ClientContext context;
+  private final PushLatencies latencies;
 
   /** In round-robin order, so that a small attempt does not wait for the backlog of a large one. */
   private final Map<AttemptProgress, ArrayDeque<SealedBuffer>> pendingBuffers =
@@ -38,7 +44,8 @@ final class WriteWindow {
   private double recentlySavedBytes;
   private long lastSaveNanos;
 
-  WriteWindow(ClientContext context) {
+  WriteWindow(ClientContext context, PushLatencies latencies) {
+    this.latencies = latencies;
     this.context = context;
   }
 
@@ -118,10 +125,18 @@ final class WriteWindow {
     buffer.progressNanos = Math.max(buffer.progressNanos, lastSaveNanos);
   }
 
-  /** An idle or blocked application has a window of the largest block. */
   private long getLimitBytes() {
+    return (long) (getMinimumBytes() + getRecentlySavedBytes(context.getNanos()));
+  }
+
+  /**
+   * An idle or blocked application has a window of the largest block. It has less on a saturated
+   * link, whose queue would otherwise overflow and starve some connections.
+   */
+  private double getMinimumBytes() {
+    double divisor = (double) latencies.getTypicalNanos(false) / FULL_MINIMUM_LATENCY.toNanos();
     return Math.min(GroupBuffer.MAX_PAYLOAD_BYTES, context.settings().maxPushBytes() / 2)
-        + (long) getRecentlySavedBytes(context.getNanos());
+        / Math.min(MAX_MINIMUM_DIVISOR, Math.max(1, divisor));
   }
 
   private double getRecentlySavedBytes(long nowNanos) {

@@ -35,11 +35,17 @@ final class SimulatedNetwork {
   private static final Duration MIN_LATENCY = Duration.ofNanos(50_000);
   private static final Duration MAX_LATENCY = Duration.ofMillis(8);
 
+  /** A throttled stream delivers one segment in each interval. */
+  private static final Duration THROTTLED_INTERVAL = Duration.ofMillis(50);
+
+  private static final int THROTTLED_SEGMENT_BYTES = 32;
+
   private record Binding(Host host, Function<ByteStream, StreamHandler> handlerFactory) {}
 
   private final Scheduler scheduler;
   private final Map<Address, Binding> bindings = new HashMap<>();
   private final List<BiPredicate<String, String>> partitions = new ArrayList<>();
+  private BiPredicate<String, String> isThrottled = (source, destination) -> false;
   private final Set<Stream> openStreams = new LinkedHashSet<>();
   private final Set<Stream> blockedStreams = new LinkedHashSet<>();
 
@@ -62,6 +68,11 @@ final class SimulatedNetwork {
       blockedStreams.clear();
       streams.forEach(Stream::scheduleDelivery);
     };
+  }
+
+  /** Limits each stream of the (source, destination) pairs that match to 640 bytes a second. */
+  void setThrottled(BiPredicate<String, String> isThrottled) {
+    this.isThrottled = isThrottled;
   }
 
   /** Resets every connection of {@code hostName}, which loses requests and acknowledgements. */
@@ -210,7 +221,16 @@ final class SimulatedNetwork {
     }
 
     private void transmitBytes(byte[] bytes) {
-      transmit(() -> Objects.requireNonNull(peer).receive(bytes));
+      int segmentBytes = isThrottled() ? THROTTLED_SEGMENT_BYTES : bytes.length;
+      for (int start = 0; start < bytes.length; start += segmentBytes) {
+        byte[] segment =
+            Arrays.copyOfRange(bytes, start, Math.min(bytes.length, start + segmentBytes));
+        transmit(() -> Objects.requireNonNull(peer).receive(segment));
+      }
+    }
+
+    private boolean isThrottled() {
+      return isThrottled.test(host.process.getName(), peerName);
     }
 
     private void receive(byte[] bytes) {
@@ -232,7 +252,10 @@ final class SimulatedNetwork {
     void scheduleDelivery() {
       if (!deliveryScheduled && !outbound.isEmpty()) {
         deliveryScheduled = true;
-        long latencyNanos = scheduler.drawNanos(MIN_LATENCY, MAX_LATENCY);
+        long latencyNanos =
+            isThrottled()
+                ? THROTTLED_INTERVAL.toNanos()
+                : scheduler.drawNanos(MIN_LATENCY, MAX_LATENCY);
         scheduler.scheduleAt(scheduler.getNanoTime() + latencyNanos, this::deliver);
       }
     }
@@ -243,7 +266,10 @@ final class SimulatedNetwork {
         blockedStreams.add(this);
         return;
       }
-      int count = outbound.isEmpty() ? 0 : 1 + scheduler.getRandom().nextInt(outbound.size());
+      int count =
+          outbound.isEmpty() || isThrottled()
+              ? 1
+              : 1 + scheduler.getRandom().nextInt(outbound.size());
       for (; count > 0 && !outbound.isEmpty(); count--) {
         outbound.remove().run();
       }

@@ -243,7 +243,7 @@ class ClientWriteTest extends ClientTestBase {
     await(startAttempt(1, 3000), Duration.ofSeconds(5));
 
     assertThat(client.getStatistics().maxWriteRedirect())
-        .isBetween(Duration.ofSeconds(2), Duration.ofSeconds(5));
+        .isBetween(Duration.ofMillis(1250), Duration.ofSeconds(2));
   }
 
   @Test
@@ -450,13 +450,14 @@ class ClientWriteTest extends ClientTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void repeatsASlowPushOnlyIfTheOtherCopyIsAcknowledged(boolean bothAreSlow) {
+  void repeatsASlowPushEarlyOnlyIfTheOtherCopyIsAcknowledged(boolean bothAreSlow) {
     startCluster(6);
     getServer(1).holdsAcknowledgements = true;
     getServer(2).holdsAcknowledgements = bothAreSlow;
-    startAttempt(0, 100);
-    scheduler.runFor(Duration.ofSeconds(2));
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofMillis(1450));
 
     assertThat(getServer(3).pushes.isEmpty()).isEqualTo(bothAreSlow);
+    await(commit, Duration.ofMillis(550));
   }
 }

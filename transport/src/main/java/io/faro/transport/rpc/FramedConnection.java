@@ -26,12 +26,17 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   static final String HELLO_PURPOSE = "hello";
   static final String WELCOME_PURPOSE = "welcome";
 
-  private static final int MAX_TICKS_PER_FRAME = 240;
+  /** A backlog is assumed for this long after a frame has taken more than one tick. */
+  private static final int BACKLOG_TICK_COUNT = 4;
+
   private static final Frame KEEPALIVE = new Frame(Frame.KEEPALIVE, 0, 0, new byte[0], 0);
 
   /** The protocol of one end. */
   interface Endpoint extends FrameDecoder.Listener {
     Duration getSilenceTimeout();
+
+    /** Returns how long the receipt of one frame may take. */
+    Duration getFrameTimeout();
 
     /** Returns whether a handshake or a request is in progress. */
     boolean isBusy();
@@ -49,8 +54,9 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   private EventLoop.@Nullable Timer tickTimer;
   private boolean sentSinceTick;
   private boolean receivedAnyBytes;
-  private int silentTickCount;
+  private volatile int silentTickCount;
   private int partialFrameTickCount;
+  private volatile int remainingBacklogTickCount;
   private boolean closed;
 
   FramedConnection(ByteStream stream, ByteBufAllocator allocator, Endpoint endpoint) {
@@ -85,6 +91,16 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
       silentTickCount = 0;
       tickTimer = stream.getLoop().scheduleRepeating(TICK_INTERVAL, this::onTick);
     }
+  }
+
+  /** Returns how long the peer has sent nothing while this end was busy. Thread-safe. */
+  Duration getSilence() {
+    return TICK_INTERVAL.multipliedBy(silentTickCount);
+  }
+
+  /** Returns whether frames arrive so slowly that others may wait behind them. Thread-safe. */
+  boolean hasBacklog() {
+    return remainingBacklogTickCount > 0;
   }
 
   void close(String reason) {
@@ -138,16 +154,22 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
   private void onTick() {
     Duration silenceTimeout = endpoint.getSilenceTimeout();
+    Duration frameTimeout = endpoint.getFrameTimeout();
+    silentTickCount = isBusy() ? silentTickCount + 1 : 0;
+    partialFrameTickCount = decoder.hasPartialFrame() ? partialFrameTickCount + 1 : 0;
+    boolean receivingSlowFrame = partialFrameTickCount > 1 && silentTickCount == 1;
+    remainingBacklogTickCount =
+        receivingSlowFrame ? BACKLOG_TICK_COUNT : Math.max(0, remainingBacklogTickCount - 1);
     if (!isBusy()) {
       stopTicking();
-    } else if (TICK_INTERVAL.multipliedBy(++silentTickCount).compareTo(silenceTimeout) >= 0) {
+    } else if (getSilence().compareTo(silenceTimeout) >= 0) {
       close(
           "the peer was silent for "
               + silenceTimeout.toMillis()
               + " ms"
               + (receivedAnyBytes ? "" : "; it is unreachable, or only one side uses TLS"));
-    } else if (decoder.hasPartialFrame() && ++partialFrameTickCount > MAX_TICKS_PER_FRAME) {
-      close("one frame took over " + TICK_INTERVAL.toMillis() * MAX_TICKS_PER_FRAME + " ms");
+    } else if (TICK_INTERVAL.multipliedBy(partialFrameTickCount).compareTo(frameTimeout) > 0) {
+      close("one frame took over " + frameTimeout.toMillis() + " ms");
     } else {
       if (!sentSinceTick && receivedAnyBytes) {
         send(KEEPALIVE);
@@ -161,6 +183,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     if (tickTimer != null) {
       tickTimer.cancel();
       tickTimer = null;
+      remainingBacklogTickCount = 0;
     }
   }
 }

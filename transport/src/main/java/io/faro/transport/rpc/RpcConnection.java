@@ -42,6 +42,9 @@ public final class RpcConnection {
   /** Longer, because a handshake has no keepalives and may resend a lost SYN after a second. */
   private static final Duration HANDSHAKE_SILENCE_TIMEOUT = Duration.ofMillis(2500);
 
+  /** Long enough for the largest response on a saturated link. */
+  private static final Duration FRAME_TIMEOUT = Duration.ofMinutes(10);
+
   private final Platform platform;
   private final ByteStream stream;
   private final Credential credential;
@@ -88,6 +91,16 @@ public final class RpcConnection {
     return !closed.isDone();
   }
 
+  /** Returns whether half of {@link #SILENCE_TIMEOUT} has passed. */
+  public boolean isSuspected() {
+    return connection.getSilence().multipliedBy(2).compareTo(SILENCE_TIMEOUT) >= 0;
+  }
+
+  /** Returns whether responses arrive so slowly that others may wait behind them. */
+  public boolean hasBacklog() {
+    return connection.hasBacklog();
+  }
+
   /** Returns a future that completes normally, with the cause, when the connection ends. */
   public CompletableFuture<RpcException> getCloseFuture() {
     return closed;
@@ -106,7 +119,8 @@ public final class RpcConnection {
 
   /**
    * Calls a method, and takes ownership of {@code payload}, which may be composite or empty. The
-   * timeout has a resolution of 250 ms.
+   * timeout has a resolution of 250 ms, and excludes the time with a {@linkplain #hasBacklog
+   * backlog}.
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
@@ -235,13 +249,13 @@ public final class RpcConnection {
   private static final class PendingCall<R extends MessageLite> {
     final Method<?, R> method;
     final Duration timeout;
-    final long startNanos;
     final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
+    long deadlineNanos;
 
     PendingCall(Method<?, R> method, Duration timeout, long startNanos) {
       this.method = method;
       this.timeout = timeout;
-      this.startNanos = startNanos;
+      this.deadlineNanos = startNanos + timeout.toNanos();
     }
   }
 
@@ -271,16 +285,25 @@ public final class RpcConnection {
     }
 
     @Override
+    public Duration getFrameTimeout() {
+      return opened.isDone() ? FRAME_TIMEOUT : HANDSHAKE_SILENCE_TIMEOUT;
+    }
+
+    @Override
     public boolean isBusy() {
       return !opened.isDone() || !pendingCalls.isEmpty();
     }
 
     @Override
     public void onTick() {
+      if (hasBacklog()) {
+        long tickNanos = FramedConnection.TICK_INTERVAL.toNanos();
+        pendingCalls.values().forEach(call -> call.deadlineNanos += tickNanos);
+      }
       long nowNanos = platform.getNanoTime();
       List<Integer> expiredIds =
           pendingCalls.entrySet().stream()
-              .filter(e -> nowNanos - e.getValue().startNanos >= e.getValue().timeout.toNanos())
+              .filter(e -> nowNanos - e.getValue().deadlineNanos >= 0)
               .map(Map.Entry::getKey)
               .toList();
       for (int requestId : expiredIds) {

@@ -31,6 +31,7 @@ public final class Session {
   /** A silent client may hold reserved memory that other clients wait for. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(4);
 
+  private static final Duration FRAME_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_PENDING_CALLS = 65_536;
@@ -227,6 +228,11 @@ public final class Session {
     @Override
     public Duration getSilenceTimeout() {
       return SILENCE_TIMEOUT;
+    }
+
+    @Override
+    public Duration getFrameTimeout() {
+      return FRAME_TIMEOUT;
     }
 
     @Override
