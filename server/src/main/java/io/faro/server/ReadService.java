@@ -11,6 +11,7 @@ import io.faro.core.runtime.Platform;
 import io.faro.server.flow.Headroom;
 import io.faro.server.flow.MemoryBudget;
 import io.faro.server.flow.MemoryBudget.Reservation;
+import io.faro.server.flow.ReadProgress;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
@@ -36,8 +37,8 @@ final class ReadService {
   /** One application may use 4/5 of the read memory. */
   private static final int SHARE_FACTOR = 4;
 
-  /** Below the clients' default request timeout. */
-  private static final Duration MAX_MEMORY_WAIT = Duration.ofSeconds(20);
+  /** {@link ReadProgress} ends a wait much earlier unless the queue advances. */
+  private static final Duration MAX_MEMORY_WAIT = Duration.ofHours(1);
 
   private static final int MAX_INDEX_PAGE_BYTES = Limits.MAX_FETCH_BLOCKS * BlockIndex.ENTRY_BYTES;
 
@@ -46,6 +47,7 @@ final class ReadService {
   private final ApplicationTable applications;
   private final Counters counters;
   private final MemoryBudget budget;
+  private final ReadProgress progress;
 
   ReadService(
       Platform platform,
@@ -58,6 +60,7 @@ final class ReadService {
     this.phase = phase;
     this.applications = applications;
     this.counters = counters;
+    this.progress = new ReadProgress(platform);
     this.budget =
         new MemoryBudget(
             platform,
@@ -79,6 +82,7 @@ final class ReadService {
     serveRead(
         call,
         shuffle,
+        request.getAcceptsProgress(),
         query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
         () -> store.locate(query, request.getFailOnStall()).thenApply(ReadService::toReply));
   }
@@ -90,6 +94,7 @@ final class ReadService {
     serveRead(
         call,
         shuffle,
+        request.getAcceptsProgress(),
         sumBlockBytes(entries),
         () ->
             store
@@ -104,12 +109,17 @@ final class ReadService {
     serveRead(
         call,
         shuffle,
+        /* acceptsProgress= */ false,
         sumBlockBytes(entries),
         () ->
             store
                 .checkBlocks(shuffle, entries)
                 .thenApply(
                     ignored -> new Reply<>(Empty.getDefaultInstance(), Unpooled.EMPTY_BUFFER)));
+  }
+
+  void reportProgress() {
+    progress.reportProgress();
   }
 
   MemoryBudget getBudget() {
@@ -125,21 +135,24 @@ final class ReadService {
   private <Q extends MessageLite, R extends MessageLite> void serveRead(
       Call<Q, R> call,
       ShuffleKey shuffle,
+      boolean acceptsProgress,
       long maxResponseBytes,
       Supplier<CompletableFuture<Reply<R>>> read) {
     int requestBytes = call.getRequest().getSerializedSize();
+    ReadProgress.PendingRead pendingRead = progress.addRead(call.getSession(), acceptsProgress);
     CompletableFuture<Reservation> reserved =
         budget.reserve(
             shuffle.applicationId(),
             maxResponseBytes + requestBytes,
             /* urgent= */ false,
             requestBytes,
-            call.getSession()::isOpen);
+            pendingRead::isAwaited);
     reserved
         .thenCompose(
             reservation -> read.get().thenCompose(reply -> sendReply(call, reply, reservation)))
         .whenComplete(
             (ignored, failure) -> {
+              progress.removeRead(pendingRead, failure == null);
               reserved.thenAccept(Reservation::release);
               if (failure != null) {
                 call.fail(Failures.toRpcException(failure));

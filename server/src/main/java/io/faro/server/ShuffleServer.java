@@ -4,6 +4,7 @@ import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.server.ServerState.Recovered;
+import io.faro.server.flow.ReadProgress;
 import io.faro.server.repair.AccountedMapFile;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocalBlockStore;
@@ -107,7 +108,9 @@ public final class ShuffleServer implements AutoCloseable {
     timers =
         List.of(
             loop.scheduleRepeating(settings.heartbeatInterval(), coordinatorHandler::sampleLoad),
-            loop.scheduleRepeating(settings.heartbeatInterval().dividedBy(4), this::runChecks));
+            loop.scheduleRepeating(settings.heartbeatInterval().dividedBy(4), this::runChecks),
+            loop.scheduleRepeating(
+                ReadProgress.REPORT_INTERVAL, state.handlers.reads::reportProgress));
   }
 
   /** Returns the advertised address. */

@@ -8,10 +8,11 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Local files whose segment writes a test can block or fail. */
+/** Local files whose reads and segment writes a test can block or fail. */
 final class ControlledFiles extends ForwardingFileAccess {
   private final AtomicLong allowedWriteBytes = new AtomicLong();
   private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
+  private volatile CompletableFuture<Void> readsUnblocked = CompletableFuture.completedFuture(null);
   private volatile boolean failing;
   private volatile boolean failingReads;
 
@@ -35,6 +36,13 @@ final class ControlledFiles extends ForwardingFileAccess {
     unblocked.complete(null);
   }
 
+  /** Blocks reads until the result is run. */
+  Runnable blockReads() {
+    CompletableFuture<Void> barrier = new CompletableFuture<>();
+    readsUnblocked = barrier;
+    return () -> barrier.complete(null);
+  }
+
   void setFailing(boolean failWrites) {
     failing = failWrites;
   }
@@ -48,6 +56,7 @@ final class ControlledFiles extends ForwardingFileAccess {
     return new ForwardingFile(super.open(path, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
+        readsUnblocked.join();
         if (failingReads) {
           throw new IOException("injected read error");
         }

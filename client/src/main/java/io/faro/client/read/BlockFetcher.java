@@ -131,9 +131,11 @@ final class BlockFetcher {
     batches.forEach(this::fetchLocatedBlocks);
   }
 
-  /** Returns whether a fetch waits on a connection with a backlog. */
-  boolean isTransferring() {
-    return fetches.stream().anyMatch(fetch -> fetch.link.hasBacklog());
+  /**
+   * Returns whether a fetch waits at a {@linkplain ServerLink#isProgressing progressing} server.
+   */
+  boolean isProgressing() {
+    return fetches.stream().anyMatch(fetch -> fetch.link.isProgressing());
   }
 
   void close() {
@@ -182,6 +184,7 @@ final class BlockFetcher {
             .setShuffleId(shuffle.shuffleId())
             .setBlockIndex(encodeEntries(requestedBlocks))
             .setFailOnStall(locator.shouldFailOnStall(serverId))
+            .setAcceptsProgress(true)
             .build();
     Fetch fetch = new Fetch(link, requestedBlocks, context.getNanos());
     fetches.add(fetch);
@@ -212,17 +215,20 @@ final class BlockFetcher {
   }
 
   /**
-   * A request does not time out while its connection has a backlog. The other replica is tried at
-   * once if no other connection has one, and otherwise after the request timeout. Later fetches
-   * stay if they are slow too, since the client's own link may be the cause.
+   * A request does not time out while its server progresses. The other replica is tried at once if
+   * only this connection has a backlog, and otherwise after the request timeout. Later fetches stay
+   * if they are slow too, since the client's link or the whole fleet may be the cause.
    */
   private void failOverIfSlow(Fetch fetch) {
-    if (!fetch.abandoned
-        && fetch.link.hasBacklog()
-        && (servers.countBackloggedLinks() == 1
-            || context.hasElapsed(fetch.startNanos, context.settings().requestTimeout()))) {
+    ServerLink link = fetch.link;
+    if (fetch.abandoned || !link.isProgressing()) {
+      return;
+    }
+    if ((link.hasBacklog() && servers.countBackloggedLinks() == 1)
+        || (context.hasElapsed(fetch.startNanos, context.settings().requestTimeout())
+            && !locator.hasOtherSlowReplica(fetch.blocks[0], link))) {
       mayBeSaturated = true;
-      abandonFetch(fetch, new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, "its connection is slow"));
+      abandonFetch(fetch, new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, "it answers slowly"));
     }
   }
 

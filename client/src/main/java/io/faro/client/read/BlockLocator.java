@@ -3,6 +3,7 @@ package io.faro.client.read;
 import io.faro.client.FaroException;
 import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
+import io.faro.client.session.CandidateList;
 import io.faro.client.session.ClientContext;
 import io.faro.client.session.ServerLink;
 import io.faro.client.session.ServerTable;
@@ -21,6 +22,7 @@ import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -154,9 +156,21 @@ final class BlockLocator {
     return delayed;
   }
 
-  /** Returns whether a request waits on a connection with a backlog. */
-  boolean isTransferring() {
-    return history.hasBackloggedRequest();
+  /**
+   * Returns whether a request waits at a {@linkplain ServerLink#isProgressing progressing} server.
+   */
+  boolean isProgressing() {
+    return history.hasProgressingRequest();
+  }
+
+  /** Returns whether a second primary of the block's group is as slow as {@code link}. */
+  boolean hasOtherSlowReplica(int block, ServerLink link) {
+    int partition = table.getRequest().getPartition(table.getStream(block));
+    CandidateList candidates =
+        servers.getCandidates(handle.getPlacement(handle.getGroupIndex(partition)));
+    return IntStream.range(0, candidates.getPrimaryCount())
+        .mapToObj(candidates::getLink)
+        .anyMatch(other -> other != link && other.isProgressing());
   }
 
   String getLastProblem() {
@@ -264,6 +278,7 @@ final class BlockLocator {
         SearchTarget.newLocateRequest(handle.getKey(), table.getRequest(), linkTargets)
             .setMaxInlineBytes(partlyLocated ? 0 : inlineBytes)
             .setFailOnStall(shouldFailOnStall(link.getServerId()))
+            .setAcceptsProgress(true)
             .build();
     requestPage(link, linkTargets, request, history.getEpoch());
   }

@@ -44,7 +44,7 @@ public final class PrefetchingReader implements ShuffleReader, BlockLocator.List
         new BlockLocator(
             servers, handle, table, BlockFetcher.computeBatchBytes(context.settings()), this);
     this.waitBudget =
-        new WaitBudget(servers, this::isTransferring, locator::searchAllServers, this::onTimeout);
+        new WaitBudget(servers, this::isProgressing, locator::searchAllServers, this::onTimeout);
   }
 
   /** Starts to locate and prefetch. */
@@ -130,8 +130,8 @@ public final class PrefetchingReader implements ShuffleReader, BlockLocator.List
     return Arrays.stream(streams).map(table.getRequest()::getPartition).distinct().toArray();
   }
 
-  private boolean isTransferring() {
-    return locator.isTransferring() || (fetcher != null && fetcher.isTransferring());
+  private boolean isProgressing() {
+    return locator.isProgressing() || (fetcher != null && fetcher.isProgressing());
   }
 
   private void onTimeout() {

@@ -88,8 +88,8 @@ final class SearchHistory {
     return false;
   }
 
-  boolean hasBackloggedRequest() {
-    return requestStartNanos.keySet().stream().anyMatch(ServerLink::hasBacklog);
+  boolean hasProgressingRequest() {
+    return requestStartNanos.keySet().stream().anyMatch(ServerLink::isProgressing);
   }
 
   void startRequest(ServerLink link) {

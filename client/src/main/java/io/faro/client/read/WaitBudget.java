@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the total time that the caller of one read waits for unavailable servers. If a failure
- * delays any part of a wait, it counts in full, except for slow transfers. Confined to the client's
- * loop.
+ * delays any part of a wait, it counts in full, except for slow transfers and long queues. Confined
+ * to the client's loop.
  */
 final class WaitBudget {
   /** Keeps a late timer from exceeding the timeout. */
@@ -27,7 +27,7 @@ final class WaitBudget {
 
   private final ClientContext context;
   private final WaitRecorder recorder;
-  private final BooleanSupplier isTransferring;
+  private final BooleanSupplier isProgressing;
   private final Runnable onAlmostExpired;
   private final Runnable onExpired;
   private final List<EventLoop.Timer> timers = new ArrayList<>();
@@ -36,22 +36,23 @@ final class WaitBudget {
   private EventLoop.@Nullable Timer sampleTimer;
 
   private long waitStartNanos;
-  private long transferNanos;
+  private long progressNanos;
   private long usedNanos;
 
   /**
    * Creates an unused budget.
    *
-   * @param isTransferring whether a request of the read waits on a connection with a backlog
+   * @param isProgressing whether a request of the read waits for a transfer or in an advancing
+   *     queue
    */
   WaitBudget(
       ServerTable servers,
-      BooleanSupplier isTransferring,
+      BooleanSupplier isProgressing,
       Runnable onAlmostExpired,
       Runnable onExpired) {
     this.context = servers.getContext();
     this.recorder = servers.getWaitRecorder();
-    this.isTransferring = isTransferring;
+    this.isProgressing = isProgressing;
     this.onAlmostExpired = onAlmostExpired;
     this.onExpired = onExpired;
   }
@@ -62,9 +63,9 @@ final class WaitBudget {
 
   void startWait() {
     if (sampleTimer == null) {
-      sampleTimer = context.loop().scheduleRepeating(SAMPLE_INTERVAL, this::sampleTransfer);
+      sampleTimer = context.loop().scheduleRepeating(SAMPLE_INTERVAL, this::sampleProgress);
       waitStartNanos = context.getNanos();
-      transferNanos = 0;
+      progressNanos = 0;
     }
   }
 
@@ -91,9 +92,9 @@ final class WaitBudget {
     }
   }
 
-  private void sampleTransfer() {
-    if (isTransferring.getAsBoolean()) {
-      transferNanos += SAMPLE_INTERVAL.toNanos();
+  private void sampleProgress() {
+    if (isProgressing.getAsBoolean()) {
+      progressNanos += SAMPLE_INTERVAL.toNanos();
       if (!timers.isEmpty()) {
         cancelTimers();
         scheduleTimers();
@@ -102,7 +103,7 @@ final class WaitBudget {
   }
 
   private long getChargeableNanos() {
-    return Math.max(0, context.getNanos() - waitStartNanos - transferNanos);
+    return Math.max(0, context.getNanos() - waitStartNanos - progressNanos);
   }
 
   private void scheduleTimers() {

@@ -103,6 +103,12 @@ public final class ServerLink {
     return openConnection != null && openConnection.hasBacklog();
   }
 
+  /** Returns whether requests wait for a transfer, or in a queue of the server that advances. */
+  public boolean isProgressing() {
+    RpcConnection openConnection = getConnection();
+    return openConnection != null && openConnection.isProgressing();
+  }
+
   public boolean isSlowForReads() {
     return !context.hasElapsed(slowReadNanos, SLOW_READ_PENALTY);
   }

@@ -35,7 +35,7 @@ final class Hedger {
       if (isDelayed(copy)) {
         boolean overdue = slice.isOverdue(context.getNanos());
         if (copy.isQueued()) {
-          moveQueuedCopy(copy, overdue && slice.isRedirected());
+          moveQueuedCopy(copy, overdue);
         } else {
           repeatSentCopy(copy, overdue);
         }
@@ -59,10 +59,14 @@ final class Hedger {
     }
   }
 
-  /** A slice moves once, within the primaries. An overdue redirect has neither limit. */
+  /**
+   * A slice moves once, within the primaries. An overdue one has neither limit, unless it is an
+   * ordinary slice that waits for credits.
+   */
   private void moveQueuedCopy(Slice.Copy copy, boolean overdue) {
-    if (overdue || !copy.slice.hedged) {
-      addSpareCopy(copy, overdue);
+    boolean urgent = overdue && (copy.slice.isRedirected() || !queues.getQueue(copy).isCongested());
+    if (urgent || !copy.slice.hedged) {
+      addSpareCopy(copy, urgent);
     }
   }
 

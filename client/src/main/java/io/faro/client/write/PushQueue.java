@@ -141,6 +141,11 @@ final class PushQueue {
         : context.hasElapsed(copy.sendNanos, latencies.getStallTimeout(copy.sync));
   }
 
+  /** Returns whether a delay is due to the server's memory, and not to slow pushes. */
+  boolean isCongested() {
+    return congested || !context.hasElapsed(congestionNanos, SIGNAL_LIFETIME);
+  }
+
   /** Returns whether nothing suggests that the server would delay more pushes. */
   boolean hasHeadroom() {
     return !creditPending && context.hasElapsed(congestionNanos, SIGNAL_LIFETIME) && !isStalled();
@@ -246,6 +251,8 @@ final class PushQueue {
     }
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     int byteCount = payload.readableBytes();
+    // The latency of a forwarded push includes that of another server.
+    boolean forwarded = batch.stream().anyMatch(copy -> copy.forwardedCopy != null);
     long stallDeadline = startRequest(latencies.getStallTimeout(sync));
     inFlightBytes += byteCount;
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
@@ -257,7 +264,9 @@ final class PushQueue {
         response -> {
           inFlightBytes -= byteCount;
           acknowledgementNanos = context.getNanos();
-          latencies.recordLatency(sync, acknowledgementNanos - nowNanos);
+          if (!forwarded) {
+            latencies.recordLatency(link.getServerId(), sync, acknowledgementNanos - nowNanos);
+          }
           link.recordAcceptedPush();
           setCongested(response.getCongested());
           finishRequest(stallDeadline);

@@ -134,7 +134,7 @@ final class WriteWindow {
    * link, whose queue would otherwise overflow and starve some connections.
    */
   private double getMinimumBytes() {
-    double divisor = (double) latencies.getTypicalNanos(false) / FULL_MINIMUM_LATENCY.toNanos();
+    double divisor = (double) latencies.getBaselineNanos(false) / FULL_MINIMUM_LATENCY.toNanos();
     return Math.min(GroupBuffer.MAX_PAYLOAD_BYTES, context.settings().maxPushBytes() / 2)
         / Math.min(MAX_MINIMUM_DIVISOR, Math.max(1, divisor));
   }

@@ -183,7 +183,7 @@ public final class MemoryBudget {
     failWaiters(
         waiter ->
             nowNanos - waiter.startNanos >= maxWait.toNanos() || !waiter.isNeeded.getAsBoolean(),
-        newUnavailableException("no memory became free within " + maxWait.toMillis() + " ms"));
+        newUnavailableException("no memory became free in time"));
     serveWaiters();
   }
 

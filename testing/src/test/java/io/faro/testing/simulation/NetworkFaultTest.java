@@ -79,6 +79,22 @@ class NetworkFaultTest extends ClientTestBase {
   }
 
   @Test
+  void takesNoStallTimeoutFromOneSlowServer() {
+    startCluster(3);
+    getServer(1).holdsAcknowledgements = true;
+    for (long attemptId = 0; attemptId < 4; attemptId++) {
+      startAttempt(attemptId, 10);
+      scheduler.runFor(Duration.ofMillis(50));
+    }
+    scheduler.runFor(Duration.ofSeconds(10));
+    getServer(1).releaseHeldAnswers();
+    scheduler.runFor(Duration.ofSeconds(3));
+    getServer(1).holdsAcknowledgements = true;
+
+    commitAttempt(4, 10);
+  }
+
+  @Test
   void repeatsFewPushesOnASlowClientLink() {
     startCluster(8);
     network.setThrottled((source, destination) -> source.equals("client"));

@@ -5,6 +5,7 @@ import io.faro.core.Address;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
+import io.faro.server.flow.ReadProgress;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.KeyRing;
@@ -61,6 +62,7 @@ final class ScriptedServer {
 
   private final ClientTestBase cluster;
   private SimulatedProcess process;
+  private ReadProgress readProgress;
   private RpcServer rpcServer;
   private ServerPhase phase;
   private long startMapVersion;
@@ -82,6 +84,7 @@ final class ScriptedServer {
     process = new SimulatedProcess(cluster.scheduler, host);
     phase = ServerPhase.SERVER_PHASE_SERVING;
     startMapVersion = cluster.clusterMap.getVersion();
+    readProgress = new ReadProgress(process);
     RpcService service =
         new RpcService()
             .handleWithPayload(Methods.PUSH, (call, length) -> admitPush(call))
@@ -92,7 +95,14 @@ final class ScriptedServer {
                         holdsCredits
                             && !(grantsRedirectedCredits && call.getRequest().getRedirected()),
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
-            .handle(Methods.LOCATE, call -> answer(holdsReads, () -> locate(call)))
+            .handle(
+                Methods.LOCATE,
+                call ->
+                    answerRead(
+                        call,
+                        call.getRequest().getAcceptsProgress(),
+                        holdsReads,
+                        () -> locate(call)))
             .handle(Methods.FETCH, this::admitFetch)
             .handle(Methods.GET_PHASE, call -> call.respond(newPhaseNotice()))
             .handle(
@@ -147,6 +157,14 @@ final class ScriptedServer {
     heldAnswers.clear();
   }
 
+  /** Answers the oldest held request, and tells the other readers. */
+  void advanceReadQueue() {
+    if (!heldAnswers.isEmpty()) {
+      heldAnswers.remove(0).run();
+    }
+    readProgress.reportProgress();
+  }
+
   void admitOnlyRedirectedPushes() {
     holdsCredits = true;
     pushHandler =
@@ -179,6 +197,21 @@ final class ScriptedServer {
     } else {
       answer.run();
     }
+  }
+
+  /** Like a real server, refuses a held read that is no longer awaited. */
+  private void answerRead(Call<?, ?> call, boolean acceptsProgress, boolean isHeld, Runnable read) {
+    ReadProgress.PendingRead pendingRead = readProgress.addRead(call.getSession(), acceptsProgress);
+    answer(
+        isHeld,
+        () -> {
+          if (pendingRead.isAwaited()) {
+            read.run();
+          } else {
+            call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "expired read"));
+          }
+          readProgress.removeRead(pendingRead, true);
+        });
   }
 
   private PayloadReceiver admitPush(Call<PushRequest, PushResponse> call) {
@@ -248,7 +281,11 @@ final class ScriptedServer {
     if (hasStalledDisk && call.getRequest().getFailOnStall()) {
       throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "stalled read");
     }
-    answer(holdsReads || hasStalledDisk, () -> fetch(call));
+    answerRead(
+        call,
+        call.getRequest().getAcceptsProgress(),
+        holdsReads || hasStalledDisk,
+        () -> fetch(call));
   }
 
   private void fetch(Call<FetchRequest, FetchResponse> call) {

@@ -31,6 +31,11 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
   private static final Frame KEEPALIVE = new Frame(Frame.KEEPALIVE, 0, 0, new byte[0], 0);
 
+  /** A keepalive which also says that a request is in a queue that advances. */
+  static final Frame PROGRESS = new Frame(Frame.KEEPALIVE, 1, 0, new byte[0], 0);
+
+  private static final int PROGRESS_TICK_COUNT = 8;
+
   /** The protocol of one end. */
   interface Endpoint extends FrameDecoder.Listener {
     Duration getSilenceTimeout();
@@ -57,6 +62,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   private volatile int silentTickCount;
   private int partialFrameTickCount;
   private volatile int remainingBacklogTickCount;
+  private volatile int remainingProgressTickCount;
   private boolean closed;
 
   FramedConnection(ByteStream stream, ByteBufAllocator allocator, Endpoint endpoint) {
@@ -103,6 +109,11 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     return remainingBacklogTickCount > 0;
   }
 
+  /** Returns whether there is a backlog, or the peer has just reported progress. Thread-safe. */
+  boolean isProgressing() {
+    return hasBacklog() || remainingProgressTickCount > 0;
+  }
+
   void close(String reason) {
     if (!closed) {
       closed = true;
@@ -145,7 +156,13 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   @Override
   public @Nullable PayloadReceiver onFrame(Frame frame) throws IOException {
     partialFrameTickCount = 0;
-    return frame.kind() == Frame.KEEPALIVE ? null : endpoint.onFrame(frame);
+    if (frame.kind() != Frame.KEEPALIVE) {
+      return endpoint.onFrame(frame);
+    }
+    if (frame.methodId() == PROGRESS.methodId() && tickTimer != null) {
+      remainingProgressTickCount = PROGRESS_TICK_COUNT;
+    }
+    return null;
   }
 
   private boolean isBusy() {
@@ -160,6 +177,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     boolean receivingSlowFrame = partialFrameTickCount > 1 && silentTickCount == 1;
     remainingBacklogTickCount =
         receivingSlowFrame ? BACKLOG_TICK_COUNT : Math.max(0, remainingBacklogTickCount - 1);
+    remainingProgressTickCount = Math.max(0, remainingProgressTickCount - 1);
     if (!isBusy()) {
       stopTicking();
     } else if (getSilence().compareTo(silenceTimeout) >= 0) {
@@ -184,6 +202,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
       tickTimer.cancel();
       tickTimer = null;
       remainingBacklogTickCount = 0;
+      remainingProgressTickCount = 0;
     }
   }
 }

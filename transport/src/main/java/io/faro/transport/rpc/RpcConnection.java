@@ -101,6 +101,11 @@ public final class RpcConnection {
     return connection.hasBacklog();
   }
 
+  /** Returns whether there is a backlog, or the peer reports that its queue advances. */
+  public boolean isProgressing() {
+    return connection.isProgressing();
+  }
+
   /** Returns a future that completes normally, with the cause, when the connection ends. */
   public CompletableFuture<RpcException> getCloseFuture() {
     return closed;
@@ -119,8 +124,7 @@ public final class RpcConnection {
 
   /**
    * Calls a method, and takes ownership of {@code payload}, which may be composite or empty. The
-   * timeout has a resolution of 250 ms, and excludes the time with a {@linkplain #hasBacklog
-   * backlog}.
+   * timeout has a resolution of 250 ms, and is suspended while {@link #isProgressing}.
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
@@ -296,7 +300,7 @@ public final class RpcConnection {
 
     @Override
     public void onTick() {
-      if (hasBacklog()) {
+      if (isProgressing()) {
         long tickNanos = FramedConnection.TICK_INTERVAL.toNanos();
         pendingCalls.values().forEach(call -> call.deadlineNanos += tickNanos);
       }

@@ -91,6 +91,11 @@ public final class Session {
             });
   }
 
+  /** Suspends the timeouts of the peer's calls for 2 s. */
+  public void reportProgress() {
+    stream.getLoop().execute(() -> connection.send(FramedConnection.PROGRESS));
+  }
+
   /** Closes the connection at once. */
   public void close() {
     stream.getLoop().execute(() -> connection.close("closed locally"));
