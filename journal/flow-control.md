@@ -217,7 +217,7 @@ The rest was measured at `2f47cf0` or just before, without the last three fixes.
 | `hot-partition`, ratio | 1.005 | 1.005 |
 
 The upgrade is shorter, probably because smaller runs leave less to flush (at most 24% dirty, against 43%). Its p99 is higher
-in two of three pairs, though at the level of the noise. One run had a read wait of 2.06 s, which was not diagnosed.
+in two of three pairs, though at the level of the noise. One run had a read wait of 2.06 s, whose [likely cause](warm-replicas.md#reads-that-outrun-the-preload) was found later.
 
 ### A hung server and `disk` durability
 

@@ -78,7 +78,7 @@ public final class ClientOptions {
           "request-timeout",
           Values.newDurationParser("1s", "1d"),
           "30s",
-          "How long one request may take. A request to a server is then retried; the read or write continues.");
+          "How long one request may take, without slow transfers and read queues that advance. A request to a server is then retried; the read or write continues.");
 
   public static final Option<Integer> IO_THREADS =
       new Option<>(

@@ -251,9 +251,9 @@ final class PushQueue {
     }
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     int byteCount = payload.readableBytes();
-    // The latency of a forwarded push includes that of another server.
+    // A forwarded push may wait 2 s for another server, which says nothing about this one.
     boolean forwarded = batch.stream().anyMatch(copy -> copy.forwardedCopy != null);
-    long stallDeadline = startRequest(latencies.getStallTimeout(sync));
+    long stallDeadline = startRequest(latencies.getStallTimeout(sync || forwarded));
     inFlightBytes += byteCount;
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
     link.call(

@@ -216,7 +216,9 @@ public final class Pusher implements PushQueue.Listener {
         CopySelector.selectCopies(
             slice, servers.getCandidates(slice.placement), context.getNanos());
     List<Slice.Copy> newCopies = selection.newCopies();
-    if (context.settings().replication() == Replication.SERVER && newCopies.size() == 2) {
+    if (context.settings().replication() == Replication.SERVER
+        && newCopies.size() == 2
+        && !queues.getQueue(newCopies.get(1)).isDelaying()) {
       newCopies.get(0).forwardedCopy = newCopies.get(1);
       queues.enqueue(newCopies.get(0));
     } else {
