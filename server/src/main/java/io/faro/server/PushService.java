@@ -1,5 +1,6 @@
 package io.faro.server;
 
+import io.faro.core.DecayingSum;
 import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.runtime.Platform;
@@ -43,6 +44,10 @@ final class PushService {
   private static final Duration MAX_CREDIT_WAIT = Duration.ofSeconds(10);
   private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
 
+  /** Twice the period of the writers' windows. */
+  private static final Duration FILLING_PERIOD = Duration.ofMillis(400);
+
+  private final Platform platform;
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
@@ -53,6 +58,8 @@ final class PushService {
   private final Headroom headroom;
   private final MemoryBudget budget;
   private final CreditTable credits;
+  private final BufferPool pool = new BufferPool();
+  private final DecayingSum recentBytes = new DecayingSum(FILLING_PERIOD);
   private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
   private int admittedPushCount;
 
@@ -65,6 +72,7 @@ final class PushService {
       RepairService repair,
       Forwarder forwarder,
       Counters counters) {
+    this.platform = platform;
     this.store = store;
     this.phase = phase;
     this.applications = applications;
@@ -74,7 +82,7 @@ final class PushService {
     this.counters = counters;
     this.headroom =
         new Headroom(SHARE_FACTOR, store.getStatistics().bufferCapacityBytes() / RESERVE_DIVISOR);
-    this.budget = new MemoryBudget(platform, new BufferPool(), headroom, MAX_CREDIT_WAIT);
+    this.budget = new MemoryBudget(platform, pool, headroom, MAX_CREDIT_WAIT);
     this.credits = new CreditTable(platform, CREDIT_LIFETIME);
   }
 
@@ -253,6 +261,8 @@ final class PushService {
         }
         PushResponse.Builder response = recordSlices(result);
         int byteCount = payload.readableBytes();
+        response.setFilling(
+            recentBytes.add(byteCount, platform.getNanoTime()) > pool.getFreeBytes());
         // A forward retains the payload, which stays within the budget through the reservation.
         forwarder
             .forward(call.getRequest(), payload)

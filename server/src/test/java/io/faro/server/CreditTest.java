@@ -11,7 +11,10 @@ import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushResponse;
+import io.faro.transport.rpc.Reply;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +43,25 @@ class CreditTest extends ClusterFixture {
         .isPositive();
 
     assertThat(ordinaryCredit).isNotDone();
+    cluster.getFiles(1).unblockSegmentWrites();
+  }
+
+  @Test
+  void reportsAFillingBufferBeforeItIsFull() {
+    cluster.startServers(1);
+    TestClient client = cluster.connect(1);
+    cluster.getFiles(1).blockSegmentWrites();
+    assertThat(client.push(REPLICATED_GROUP, 0).getFilling()).isFalse();
+    PushRequest push = client.newPush(REPLICATED_GROUP).build();
+
+    // Pipelined, and just under what the buffer admits.
+    List<CompletableFuture<Reply<PushResponse>>> replies =
+        IntStream.range(1, 52).mapToObj(client::newBlock).toList().stream()
+            .map(block -> client.connection().call(Methods.PUSH, push, block, TestClient.TIMEOUT))
+            .toList();
+
+    assertThat(replies.stream().map(reply -> reply.join().response()).toList())
+        .anyMatch(PushResponse::getFilling);
     cluster.getFiles(1).unblockSegmentWrites();
   }
 

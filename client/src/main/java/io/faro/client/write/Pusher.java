@@ -86,7 +86,10 @@ public final class Pusher implements PushQueue.Listener {
     for (int index : response.getDeletedSliceIndexesList()) {
       failAttempt(copies.get(index).slice, "the shuffle was deleted");
     }
-    copies.forEach(this::recordAcknowledgement);
+    for (Slice.Copy copy : copies) {
+      copy.slice.metFillingServer |= response.getFilling();
+      recordAcknowledgement(copy);
+    }
     for (int index : response.getForwardedSliceIndexesList()) {
       Slice.Copy forwardedCopy = copies.get(index).forwardedCopy;
       if (forwardedCopy != null && !forwardedCopy.slice.done) {

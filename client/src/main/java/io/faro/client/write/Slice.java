@@ -50,6 +50,7 @@ final class Slice {
   long acknowledgementNanos;
   long redirectStartNanos;
   int corruptPushCount;
+  boolean metFillingServer;
   boolean hedged;
   boolean done;
 

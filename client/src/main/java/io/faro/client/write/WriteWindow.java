@@ -1,6 +1,7 @@
 package io.faro.client.write;
 
 import io.faro.client.session.ClientContext;
+import io.faro.core.DecayingSum;
 import io.faro.core.block.BlockFormat;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -22,6 +23,9 @@ final class WriteWindow {
   /** A slice that waited for a disk counts this many times, since a sync may take 0.5 s. */
   private static final double SYNC_WEIGHT = 2.5;
 
+  /** A rate that only free memory allows must not size the window that then waits for the disks. */
+  private static final double FILLING_WEIGHT = 0.25;
+
   private static final int SLICES_PER_WINDOW = 8;
 
   /** Slices that a fast start has assigned must still take short turns when the buffers fill. */
@@ -40,8 +44,8 @@ final class WriteWindow {
   private final Map<AttemptProgress, ArrayDeque<SealedBuffer>> pendingBuffers =
       new LinkedHashMap<>();
 
+  private final DecayingSum recentlySavedBytes = new DecayingSum(TARGET_DELAY);
   private long assignedBytes;
-  private double recentlySavedBytes;
   private long lastSaveNanos;
 
   WriteWindow(ClientContext context, PushLatencies latencies) {
@@ -99,8 +103,8 @@ final class WriteWindow {
     // bytes again, however long it had waited.
     double discount =
         Math.max(1, (double) (nowNanos - slice.assignmentNanos) / TARGET_DELAY.toNanos());
-    double weight = slice.hasSyncCopy() ? SYNC_WEIGHT : 1;
-    recentlySavedBytes = getRecentlySavedBytes(nowNanos) + slice.byteCount * weight / discount;
+    double weight = slice.hasSyncCopy() ? SYNC_WEIGHT : slice.metFillingServer ? FILLING_WEIGHT : 1;
+    recentlySavedBytes.add(slice.byteCount * weight / discount, nowNanos);
     lastSaveNanos = nowNanos;
   }
 
@@ -126,7 +130,7 @@ final class WriteWindow {
   }
 
   private long getLimitBytes() {
-    return (long) (getMinimumBytes() + getRecentlySavedBytes(context.getNanos()));
+    return (long) (getMinimumBytes() + recentlySavedBytes.get(context.getNanos()));
   }
 
   /**
@@ -137,10 +141,5 @@ final class WriteWindow {
     double divisor = (double) latencies.getBaselineNanos(false) / FULL_MINIMUM_LATENCY.toNanos();
     return Math.min(GroupBuffer.MAX_PAYLOAD_BYTES, context.settings().maxPushBytes() / 2)
         / Math.min(MAX_MINIMUM_DIVISOR, Math.max(1, divisor));
-  }
-
-  private double getRecentlySavedBytes(long nowNanos) {
-    return recentlySavedBytes
-        * StrictMath.exp((double) (lastSaveNanos - nowNanos) / TARGET_DELAY.toNanos());
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.client.FaroException;
 import io.faro.client.MapCommit;
+import io.faro.transport.proto.PushResponse;
 import io.faro.transport.proto.PushSlice;
 import java.time.Duration;
 import java.util.List;
@@ -38,6 +39,19 @@ class WriteWindowTest extends ClientTestBase {
 
     scheduler.runFor(Duration.ofSeconds(10));
     assertThat(measureUnacknowledgedBytes(20)).isBetween(1L, (long) MAX_PUSH_BYTES);
+  }
+
+  @Test
+  void growsLessWhileAServerIsFilling() {
+    startCluster(3);
+    startAttempts(0, 2).forEach(commit -> await(commit, SECOND));
+    long ordinaryBytes = measureUnacknowledgedBytes(10);
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    getServer(2).pushHandler = request -> PushResponse.newBuilder().setFilling(true).build();
+    startAttempts(20, 2).forEach(commit -> await(commit, SECOND));
+
+    assertThat(measureUnacknowledgedBytes(30)).isLessThan(ordinaryBytes * 3 / 4);
   }
 
   @Test
