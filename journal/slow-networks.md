@@ -77,6 +77,10 @@ the whole wait to `read.timeout`.
 | A refusal that means "busy" | Not built: the request loses its position, and a queue at the disk still hits `request-timeout`. |
 | Progress keepalives | Chosen. A request opts in, because a client of 0.1.0 abandons it after 30 s, and serving it later would waste the disk. |
 
+The first version also reported progress while a disk hung, because reads from memory still completed. The audit measured a failure after 134.7 s
+instead of 120. Reports now stop when a disk operation is 4 s old: 119.96 s, and 222 s for the third row. Stopping only when a disk has completed
+nothing for 4 s would tolerate slower disks, but one stuck operation would again extend the 120 s.
+
 Reports start after 5 s, so that they do not lower `max_read_wait_s` in an ordinary upgrade. The bytes that a saturated link still carries twice
 were not attributed; a repeated locate request has up to 1 MiB of inline blocks.
 

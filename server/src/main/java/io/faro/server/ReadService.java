@@ -118,8 +118,11 @@ final class ReadService {
                     ignored -> new Reply<>(Empty.getDefaultInstance(), Unpooled.EMPTY_BUFFER)));
   }
 
+  /** Reads from memory still complete while a disk hangs, which is no progress for the others. */
   void reportProgress() {
-    progress.reportProgress();
+    if (!store.hasSuspectedDisk()) {
+      progress.reportProgress();
+    }
   }
 
   MemoryBudget getBudget() {

@@ -5,14 +5,16 @@ import io.faro.storage.file.LocalFileAccess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Local files whose reads and segment writes a test can block or fail. */
 final class ControlledFiles extends ForwardingFileAccess {
   private final AtomicLong allowedWriteBytes = new AtomicLong();
   private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
-  private volatile CompletableFuture<Void> readsUnblocked = CompletableFuture.completedFuture(null);
+  private volatile Runnable beforeRead = () -> {};
   private volatile boolean failing;
   private volatile boolean failingReads;
 
@@ -36,11 +38,13 @@ final class ControlledFiles extends ForwardingFileAccess {
     unblocked.complete(null);
   }
 
-  /** Blocks reads until the result is run. */
-  Runnable blockReads() {
-    CompletableFuture<Void> barrier = new CompletableFuture<>();
-    readsUnblocked = barrier;
-    return () -> barrier.complete(null);
+  /** Blocks each read for at most {@code delay}, until the result is run. */
+  Runnable delayReads(Duration delay) {
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    beforeRead =
+        () ->
+            released.copy().completeOnTimeout(null, delay.toMillis(), TimeUnit.MILLISECONDS).join();
+    return () -> released.complete(null);
   }
 
   void setFailing(boolean failWrites) {
@@ -56,7 +60,7 @@ final class ControlledFiles extends ForwardingFileAccess {
     return new ForwardingFile(super.open(path, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
-        readsUnblocked.join();
+        beforeRead.run();
         if (failingReads) {
           throw new IOException("injected read error");
         }

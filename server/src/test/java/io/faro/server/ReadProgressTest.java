@@ -1,54 +1,83 @@
 package io.faro.server;
 
-import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.DISK_GROUP;
 import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import io.faro.core.block.AttemptSet;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.FetchRequest;
+import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ReadProgressTest extends ClusterFixture {
+  /** Three times the buffer, so that the first half is only on disk. */
+  private static final int BLOCK_COUNT = 200;
+
+  private TestClient otherReader;
+
+  @BeforeEach
+  void writeBlocks() {
+    cluster.startServers(1);
+    otherReader = cluster.connect(1);
+    for (int attemptId = 0; attemptId < BLOCK_COUNT; attemptId++) {
+      otherReader.push(
+          otherReader.newPush(DISK_GROUP).setSync(true), otherReader.newBlock(attemptId));
+    }
+  }
+
   @Test
   void suspendsTheTimeoutOfAQueuedReadOnlyIfItAcceptsProgress() {
-    cluster.startServers(1);
-    cluster.connect(1).push(REPLICATED_GROUP, 1);
-    cluster.stop(1);
-    cluster.start(1);
-    TestClient otherReader = cluster.connect(1);
-    Runnable unblockReads = cluster.getFiles(1).blockReads();
-    CompletableFuture<LocateResponse> acceptingRead = startRead(true, Duration.ofSeconds(9));
-    CompletableFuture<LocateResponse> earlierVersionRead = startRead(false, Duration.ofSeconds(10));
+    Runnable endDelay = cluster.getFiles(1).delayReads(Duration.ofSeconds(2));
+    for (int attemptId = 2; attemptId < BLOCK_COUNT / 2; attemptId++) {
+      startRead(otherReader, attemptId, true, TestClient.TIMEOUT);
+    }
+    waitUntil(() -> cluster.getStatus(1).waitingReadCount() > BLOCK_COUNT / 4);
+    CompletableFuture<LocateResponse> acceptingRead =
+        startRead(cluster.connect(1), 0, true, Duration.ofSeconds(8));
+    CompletableFuture<LocateResponse> earlierVersionRead =
+        startRead(cluster.connect(1), 1, false, Duration.ofSeconds(9));
+
+    assertFailsWith(ErrorCode.ERROR_CODE_TIMEOUT, () -> TestClient.await(earlierVersionRead));
+    endDelay.run();
+
+    assertThat(acceptingRead).succeedsWithin(TestClient.TIMEOUT);
+  }
+
+  @Test
+  void reportsNoProgressWhileADiskHangs() {
+    Runnable endDelay = cluster.getFiles(1).delayReads(TestClient.TIMEOUT);
+    CompletableFuture<LocateResponse> read =
+        startRead(cluster.connect(1), 0, true, Duration.ofSeconds(8));
     FetchRequest emptyFetch =
         FetchRequest.newBuilder().setApplicationId(otherReader.applicationId()).build();
 
     waitUntil(
         () -> {
           otherReader.call(Methods.FETCH, emptyFetch);
-          return earlierVersionRead.isDone();
+          return read.isDone();
         });
-    unblockReads.run();
+    endDelay.run();
 
-    assertFailsWith(ErrorCode.ERROR_CODE_TIMEOUT, () -> TestClient.await(earlierVersionRead));
-    assertThat(acceptingRead).succeedsWithin(TestClient.TIMEOUT);
+    assertFailsWith(ErrorCode.ERROR_CODE_TIMEOUT, () -> TestClient.await(read));
   }
 
-  private CompletableFuture<LocateResponse> startRead(boolean acceptsProgress, Duration timeout) {
-    TestClient client = cluster.connect(1);
-    return client
-        .connection()
-        .call(
-            Methods.LOCATE,
-            client
-                .newLocate()
-                .setMaxInlineBytes(TestClient.BLOCK_BYTES)
-                .setAcceptsProgress(acceptsProgress)
-                .build(),
-            timeout);
+  private static CompletableFuture<LocateResponse> startRead(
+      TestClient client, long attemptId, boolean acceptsProgress, Duration timeout) {
+    LocateRequest request =
+        client
+            .newLocate()
+            .setAttempts(ByteString.copyFrom(AttemptSet.of(attemptId).encode()))
+            .setMaxInlineBytes(TestClient.BLOCK_BYTES)
+            .setAcceptsProgress(acceptsProgress)
+            .build();
+    return client.connection().call(Methods.LOCATE, request, timeout);
   }
 }

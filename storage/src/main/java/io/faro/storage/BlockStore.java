@@ -43,6 +43,9 @@ public interface BlockStore extends AutoCloseable {
   /** Returns the buffer bytes of an application that are not on disk yet. */
   long getDirtyBytes(long applicationId);
 
+  /** Returns whether reads may be waiting for a hung disk that has not reached its timeout. */
+  boolean hasSuspectedDisk();
+
   /** Reserves buffer and disk space for {@code byteCount} bytes of blocks, if both are free. */
   boolean tryReserve(long byteCount);
 

@@ -34,6 +34,9 @@ final class Disk {
   /** A disk is stalled after this part of its timeout, which is also 2 s by default. */
   private static final int STALL_TIMEOUT_DIVISOR = 10;
 
+  /** A disk is suspected of a hang after this part of its timeout, which is 4 s by default. */
+  private static final int SUSPICION_TIMEOUT_DIVISOR = 5;
+
   final Path directory;
   final DiskIo io;
   final BandwidthMeter bandwidth;
@@ -65,6 +68,7 @@ final class Disk {
   private volatile @Nullable Closeable directoryLock;
   private boolean hung;
   private boolean stalled;
+  private boolean suspected;
   private Space space = new Space(0, 0);
   private boolean checking;
   private int ticksSinceFailure;
@@ -84,6 +88,11 @@ final class Disk {
 
   boolean isHung() {
     return hung;
+  }
+
+  /** Returns whether reads still wait for the disk, although it may be hung. */
+  boolean isSuspected() {
+    return suspected && !hung;
   }
 
   boolean isStalled() {
@@ -137,6 +146,7 @@ final class Disk {
     long timeoutTicks =
         Math.max(1, settings.diskTimeout().dividedBy(settings.maintenanceInterval()));
     stalled = ageTicks * STALL_TIMEOUT_DIVISOR >= timeoutTicks;
+    suspected = ageTicks * SUSPICION_TIMEOUT_DIVISOR >= timeoutTicks;
     boolean timedOut = ageTicks > timeoutTicks;
     context.lock.defer(io.detectReadStall(READ_STALL_TICKS));
     if (timedOut && !hung) {

@@ -59,6 +59,10 @@ final class DiskSet {
     return byteCount;
   }
 
+  boolean isAnySuspected() {
+    return disks.stream().anyMatch(Disk::isSuspected);
+  }
+
   /** Returns whether a group commit is in progress while every writable disk is stalled. */
   boolean isSyncStalled() {
     boolean syncing = false;

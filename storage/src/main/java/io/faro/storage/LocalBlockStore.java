@@ -116,6 +116,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public boolean hasSuspectedDisk() {
+    return lock.call(disks::isAnySuspected);
+  }
+
+  @Override
   public boolean tryReserve(long byteCount) {
     Limits.checkRange("byteCount", byteCount, 0, Long.MAX_VALUE);
     return lock.call(
