@@ -34,6 +34,9 @@ final class Overload {
   private static final Logger LOG = LoggerFactory.getLogger(Overload.class);
   private static final int PARTITION_COUNT = 64;
 
+  /** With an uneven placement, one full server can keep the mean low for a whole burst. */
+  private static final int MAX_BURST_COUNT = 3;
+
   /** Full servers block the writers before the others fill, so the mean stays well below 1. */
   static final double MIN_DIRTY_FRACTION = 0.7;
 
@@ -82,6 +85,18 @@ final class Overload {
    */
   void runDuringBurst(long seed, Burst burst, List<LocalNode> servers, Action outage)
       throws Exception {
+    for (int index = 0; index < MAX_BURST_COUNT; index++) {
+      if (tryRunDuringBurst(seed, burst, servers, outage)) {
+        return;
+      }
+      LOG.warn("A burst ended before the mean dirty fraction reached {}", burst.minDirtyFraction());
+    }
+    throw new IllegalStateException(MAX_BURST_COUNT + " bursts ended without filling the buffers");
+  }
+
+  /** Returns false, without running {@code outage}, if the burst ends before the buffers fill. */
+  private boolean tryRunDuringBurst(long seed, Burst burst, List<LocalNode> servers, Action outage)
+      throws Exception {
     Set<Integer> serverIds = servers.stream().map(cluster::getServerId).collect(Collectors.toSet());
     Map<String, String> properties = cluster.getClientProperties();
     properties.putAll(burst.clientOptions());
@@ -96,10 +111,16 @@ final class Overload {
             })) {
       long startNanos = System.nanoTime();
       List<CompletableFuture<JobRecord>> runs = startJobs(engine, seed, burst);
+      CompletableFuture<Void> allRuns =
+          CompletableFuture.allOf(runs.toArray(CompletableFuture<?>[]::new));
       Polling.waitUntil(
-          "full buffers",
+          "full buffers or the end of the burst",
           ClusterControl.TIMEOUT,
-          () -> getMeanDirtyFraction() >= burst.minDirtyFraction());
+          () -> allRuns.isDone() || getMeanDirtyFraction() >= burst.minDirtyFraction());
+      if (allRuns.isDone()) {
+        runs.forEach(run -> jobs.add(run.join()));
+        return false;
+      }
       Thread.sleep(burst.stopDelay().toMillis());
       long stopNanos = System.nanoTime();
       outage.run();
@@ -120,6 +141,7 @@ final class Overload {
               .orElse(Double.NaN));
       jobs.addAll(burstJobs);
       effects.add(effect);
+      return true;
     }
   }
 
