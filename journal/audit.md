@@ -547,3 +547,221 @@ No loss, wrong answer, leak or hang was found by reading. Three risks were not m
 - On `6f25c84` itself: the repair delays, the long outages, the mixed fleet without TLS, and real processes with several servers in a domain.
 - Overload with more than 12 servers, 64 applications or 128 MiB buffers.
 - Single runs give no distribution: three stopped servers passed three times before they failed.
+
+## Audit of `afa9f5d`
+
+This audit covers packet loss, degraded links, saturated reads and domains of several servers. **No run delivered a wrong byte or lost
+data. Two kinds of run failed jobs without any fault**, and one server with a slow link delayed writes by up to 24 s.
+
+Each cluster had four or eight cores. Each command ran once. The criteria were fixed before the first run: an error is always a violation,
+and so is a wait above 5 s, unless `docs/guarantees.md` excludes its cause or the same packet loss causes it without a fault.
+
+### Method
+
+- `faults` ran in a network namespace whose loopback device dropped random 1,500-byte packets with nftables.
+- The other histories used one namespace for each server, the coordinator and the client, joined by a bridge. nftables dropped packets on
+  receipt, `tbf` limited rates, and `wirefilter` added delay. The load was `record-load` with 3 jobs/s, and each step was checked as `masked`.
+- TCP used BBR. A wait is one write or read step of a job, and includes its transfer.
+- The saturated reads compared every byte with its generator, but recorded no history.
+
+### Reads that queue for longer than `read.timeout`
+
+Each application had four readers. All servers were available, unless the table says otherwise.
+
+| Bottleneck | Applications | Data | Time at the bottleneck's rate | Result |
+|---|---|---|---|---|
+| Client link, 20 Mbit/s | 8 | 100 MB | 40 s | Correct after 93 s; the link carried 1.98 times the payload |
+| The same with a planned restart; a kill | 8 | 100 MB | 40 s | Correct after 75 s; 71 s |
+| Client link, 20 Mbit/s | 8 | 400 MB | 160 s | **8 of 8 jobs failed** |
+| Client link, 100 Mbit/s | 32 | 1.9 GB | 150 s | **32 of 32 jobs failed** |
+| Three disks of 5 MiB/s | 32 | 3 GB | 191 s | **19 of 32 jobs failed** |
+
+Every failure was a `DataUnavailableException`, which breaks "time spent on transfers and in the queues of available servers does not
+count". On the slow link, the messages name the 30 s timeout of a fetch or locate and the 60 s limit of a frame. With slow disks, the four
+messages that were kept say `no memory became free within 20000 ms`. The reader charges both to `read.timeout`.
+A first run with slow disks was invalid, because its throttle limited only writes.
+
+### One degraded server
+
+The longest wait of a replicated job, in seconds. No job failed. The guarantees name only draining, dead, paused and unreachable servers,
+so these are gaps rather than violations.
+
+| Link of one of six servers | Write | Read | Write during a rolling restart | Read of 500 MB; 7.0 s without a fault |
+|---|---|---|---|---|
+| 10% loss | **5.2** | 0.4 | | 14.2 |
+| 30% loss | **7.4** | 0.5 | 3.5 | 6.6 |
+| 60% loss | 0.3 | 0.4 | | |
+| 10 Mbit/s | | | | 11.1 |
+| 1 Mbit/s | **18.9** | 0.5 | **24.3** | 9.4 |
+
+Writes with `disk` durability took at most 3.3 s. In the last column, the link of the server with the most data degraded 0.3 s into the read.
+An earlier version degraded the first server before a read of 200 MB and showed no delay, but did not check that the server held any of it.
+
+### Loss on all links
+
+| Links | Faults | Jobs | Longest replicated write | Result |
+|---|---|---|---|---|
+| 1% loss | 13 masked kinds, with an upgrade | 516 | 2.7 s | No violation |
+| 5% loss | The same kinds | 831 | 13.4 s | No error. Exited with 1 for 176 delays. |
+| 5% loss | None | 426 | 14.9 s | No error. Exited with 1, so the loss alone exceeds the limit. |
+| 1% loss, round trip of 12 to 25 ms | None | 444 | 3.6 s | No error. Exited with 1: one job's waits sum to 8.4 s. |
+| The same | A rolling restart; a kill | 424 | **6.6 s; 9.3 s** | No error. A possible violation. |
+
+In the last row, the longest writes began 13 s after the kill, during repair and the server's start, while the cores were 75 to 90% busy. The
+capacity of `wirefilter` was not measured. A partition with that delay and no loss gave one job 5.9 s of summed waits, against 4.5 s without a fault.
+
+### Partitions and domains
+
+| Cluster | Faults | Jobs | Longest summed wait of a replicated job in these faults |
+|---|---|---|---|
+| 6 servers | Inbound, outbound and both directions dropped by the kernel, for 4 or 14 s | 424 | 3.0 s |
+| 4 domains of 2 servers | One domain paused, cut off in each and both directions, killed and stopped; a rolling restart with 1% loss | 701 | 2.4 s |
+| 24 servers in 20 domains | The same for a domain of 2, without the rolling restart | 557 | 1.8 s |
+
+The first run exited with 1 for two jobs in a final step with 5% loss. The third exited with 1 for eight writes of up to 10.8 s before the
+first fault, while its new JVMs used all eight cores.
+
+### Overload
+
+| Variation | Stops | Redirect | Application stall | Attempt stall |
+|---|---|---|---|---|
+| Two stopped domains, `disk` durability | 3 | 3.4 s | 3.3 s | 3.5 s |
+| TLS | 4 | 2.8 s | 2.0 s | 3.8 s |
+| 128 applications | 2 | 1.2 s | 2.7 s | 3.7 s |
+| 256 MiB buffers | 2 | 0.5 s | 2.1 s | 9.2 s |
+| 18 servers, stop after 4 s | 3 | 1.5 s | 0.7 s | 2.4 s |
+| 24 servers, two stopped domains, stop after 6 s | 3 | 2.5 s | 1.3 s | 3.0 s |
+
+All six exited with 0. An earlier run with 18 servers exited with 1: its fourth burst timed out waiting for full buffers, before the stop.
+Its logs were not kept. With the same seed and a timed stop, all four bursts completed, which suggests that the mean never reached the
+harness's threshold. The timed stops do not prove that the buffers were full.
+
+### Repair delays and long outages
+
+| Failure | Documented | First copy after |
+|---|---|---|
+| Power loss; empty disks; old disks | At registration | 1.3, 2.1, 1.2 s |
+| Paused; killed | 10 s | 11.1, 10.9 s |
+| No return from a planned restart | 5 minutes | 302.1 s |
+| Declared dead, took writes, killed | Within 20 s | 5.3 s |
+| Both disks fail; both hang | First failed operation; 20 s | 1.9, 22.2 s |
+| Corrupt blocks | When read | As on `3c44644`: the first read repaired some, and a read without the other holder failed as unavailable |
+
+An outage of 110 s failed no read. One of 135 s failed 10 reads, without a loss error. Neither history had a violation.
+
+### Not checked
+
+- Packet loss with TLS, Spark, overload or CUBIC; bursts of loss and reordering as faults of their own.
+- Domains of more than two servers, and overload beyond 24 servers.
+- Repair after one of two disks fails or hangs.
+- Whether `64e59f7` fails the same saturated reads.
+- Single runs give no distribution.
+
+## Audit of `6978b22` and `e1f16b5`
+
+Wire format 1, disk format 1. **No run delivered a wrong byte or lost data. `6978b22` broke the limit of 120 s, and `e1f16b5` fixes that.** The
+saturated reads, the saturated uplink and three stopped domains now pass with unchanged seeds, workloads and limits. **The audit is not clean:** see
+[Failures](#failures). The product code of the two commits differs only in when a server reports read progress, so not every run was repeated.
+
+Each cluster had six cores, beside three others; the saturated reads shared theirs. Each command ran once on a commit, and was judged by
+that commit's `docs/guarantees.md`. The network faults used the [method above](#method).
+
+| Run that failed before | Then | `6978b22` | `e1f16b5` |
+|---|---|---|---|
+| Three of six overloaded servers stop: redirect | 5.7 s | 2.9 s | 3.0 s; 3.6 s with a new seed |
+| 8 applications write over 20 Mbit/s; a kill, a planned stop: longest stall | 8.8, 4.7 s | 1.1, 2.0 s. The kill left no block to redirect. | |
+| 8 applications read 400 MB over 20 Mbit/s (160 s at line rate) | 8 jobs failed | Correct after 261 s | 234 s |
+| 32 read 1.9 GB over 100 Mbit/s (150 s), now with a planned restart | 32 failed | 229 s | 231 s |
+| 32 read 3 GB from disks of 5 MiB/s (191 s) | 19 failed | 223 s | 225 s |
+| 1% loss and a round trip of 12 to 25 ms, with faults: longest replicated write | 9.3 s | 3.1 s; **exits with 1** | |
+| One server with a slow or lossy link; the same in a rolling restart | 18.9; 24.3 s | 3.0; 4.4 s; **both exit with 1** | |
+
+The saturated links carried 1.46 to 1.62 times the payload.
+
+| Other runs | Commit | Faults | Recorded jobs | Result |
+|---|---|---|---|---|
+| `faults`: the new seed 47717; 9202 with Spark 3.5 and TLS; the new seed 73553 with Spark 4 and TLS | `6978b22` | 117 | 11,914 | No violation |
+| `faults`: seed 8101; 9202 with Spark 3.5 and TLS | `e1f16b5` | 78 | 7,596 | No violation |
+| The overload kinds, seeds 9205 and 7002 | `e1f16b5` | 32 | 3,361 | No violation |
+| `hung_disk`, seed 9202 and the new seed 38219 | `e1f16b5` | 12 | 1,509 | No violation |
+| A mixed fleet, clients of both versions and a rollback to 0.1.0, with TLS | `6978b22` | 5 | 1,437 | **One write of 5.6 s** |
+| The same without TLS | `e1f16b5` | 5 | 1,394 | No violation |
+| One of three servers down for 110 s, and for 135 s | Both | 4 | 1,222 | No violation |
+| Simulation: 60 seeds with 30 servers from 930,001 | `6978b22` | | 25,605 | No violation |
+| Simulation: 2,500 seeds from 1,590,001; a power loss before each disk operation, 1,696 runs | `e1f16b5` | | 100,981 | No violation |
+| The six security and startup test classes of the previous audits | `e1f16b5` | | | All 35 tests pass |
+
+| `overload --seed 93` | Commit | Redirect | Application stall | Attempt stall |
+|---|---|---|---|---|
+| Base; **it timed out on `6978b22`** | `e1f16b5` | 2.0 s | 1.2 s | 3.9 s |
+| `disk` durability | `6978b22` | 2.8 s | 3.5 s | 3.5 s |
+| 64 applications | `6978b22` | 2.4 s | 3.3 s | 5.2 s |
+| 128 MiB buffers | `6978b22` | 1.3 s | 1.9 s | 6.8 s |
+| 128 windows; 256 windows | `e1f16b5` | 1.7; 1.9 s | 0.8; 0.9 s | 3.9; 5.0 s |
+| `replication=server` | `e1f16b5` | 3.3 s | 1.7 s | 2.9 s |
+| A stop 15 s after the buffers filled | `e1f16b5` | 0.4 s | 0.6 s | 2.4 s |
+| New seeds: 64 applications; `disk`; 128 MiB | `e1f16b5` | 3.6; 2.6; 1.3 s | 3.2; 3.1; 1.9 s | 4.2; 4.8; 4.9 s |
+
+| Promise | Evidence | Result |
+|---|---|---|
+| Saved means two memory copies or one disk copy | Acknowledgements on the wire | Holds |
+| Saved blocks survive one failed domain and any planned restart | Histories | Holds |
+| Each committed byte is read once, and nothing else; no damaged data | Histories, with bit flips | Holds |
+| A loss is explicit and names the partition | 3,122 failed reads in the five full runs, each explained by a fault | Holds |
+| No job fails in an upgrade | Histories, also with loss and a slow server | Holds |
+| A read waits at most 120 s | The long outages; a disk that stays hung | **Broken on `6978b22`.** Holds on `e1f16b5`. |
+| Saturation fails no read | The saturated reads | **Broken as written on `6978b22`.** Holds within the narrower limits of `e1f16b5`. |
+| One failure delays a replicated job by at most 5 s | At most 3.0 s in the full runs | Holds without added loss. **5.7 s with loss and delay.** |
+| Writes are redirected within 5 s | Histories; the wire, at most 3.6 s under overload | Holds, except for one write with cold TLS |
+| Running jobs need no coordinator; data is deleted only on order or expiry | Coordinator faults in the full runs | Holds |
+| Spark 3.5 and 4 answer correctly and recompute only after a loss | 771 jobs; 57 maps were recomputed, all after a loss | Holds |
+| Adjacent versions work together; a rollback keeps the data | The mixed fleets | Holds |
+| Isolation, roles, key rotation, host names | The tests above | Holds |
+
+### Failures
+
+| Failure on `6978b22` | Cause | State on `e1f16b5` |
+|---|---|---|
+| A `disk` read on a hung disk failed after **134.7 s** while the server completed cached reads, and after 120.0 s on an idle server. | The server reported progress for a read that waited for the disk. The review found it. A first attempt with 2 MB and a planned restart never waited. | Fixed: 119.9 s in both cases |
+| With disks of 512 KiB/s, **32 of 32 jobs failed** as unavailable. | The servers take so slow a disk for hung. | The same result. The documentation now excludes it. |
+| With 1% loss and a round trip of 12 to 25 ms, two jobs' waits summed to **5.4 and 5.7 s**, in a rolling restart and a kill. | Probably the network: without a fault, a job waited 5.3 s, and that run also exited with 1. | Not fixed. The documentation now excludes it. |
+| With one slow or lossy server, seven jobs' waits summed to **5.0 to 7.3 s**. A `disk` read took 47.7 s. | A job meets that server repeatedly. | Not fixed. Excluded on both commits. |
+| In the mixed fleet with TLS, one write of the new client took **5.6 s**, 2 s after its start. No fault was active, and every node was 0.1.0. | Probably [cold TLS](#the-delays-of-seed-9202). In three alternating starts, the longest write was 2.7, 2.9 and 4.1 s with the client of `afa9f5d`, and 4.1, 4.0 and 4.5 s with that of `e1f16b5`. | Open. The new client may be slower while it lacks CPU. |
+| The base `overload` **timed out** in its third burst, waiting for a mean dirty fraction of 0.7, before the stop. | Not established. In 22 instrumented bursts the peak was 0.75 to 0.90, lowest in that burst. So it probably missed the threshold, but a hang is not excluded. | It passed, which is no fix. |
+
+Under overload, recorded jobs waited up to 15.5 s for flow control. The histories exempt those faults.
+
+### The guarantees became weaker
+
+Since `afa9f5d`, three edits of `docs/guarantees.md` narrow a guarantee.
+
+- The limits of 5 s now exclude a slow or lossy server, loss above 1% and, since `e1f16b5`, anything but a "data-centre network", which has no
+  figure. The limit for a crash or pause had no condition on the network. The requirements have none either.
+- Time in the queue of an available server never counted towards the 120 s. Now its first 5 s count, and so does a queue that does not advance.
+  The code did not keep the earlier promise.
+- The new promise that saturation fails no read was limited, after its failure, to disk operations under 4 s and responses under 10 minutes.
+
+"5 Mbit/s for each application" only quantifies an existing exclusion, and the runs passed with half of that.
+
+### Review of the changes since `afa9f5d`
+
+Reading found no loss, wrong answer or leak. Three risks were not measured:
+
+- Progress belongs to a connection, not to a request. A read that waits for a dead server is not charged while one of its requests is pending
+  on another, backlogged connection, so it can fail later than after 120 s.
+- A fetch cannot be cancelled. An abandoned one keeps its turn and is transferred, and a slow client can hold a server's read memory for
+  10 minutes instead of one.
+- On `e1f16b5`, one disk operation of 4 s stops the progress reports for all of that server's disks.
+
+| Test that was changed | As strict? |
+|---|---|
+| `leavesTwoPausedServersWithinFiveSeconds` | Stricter: the upper bound fell from 5 to 2 s. The lower bound only checks the metric. |
+| `repeatsASlowPushEarlyOnlyIfTheOtherCopyIsAcknowledged` | It forbids a repeat for 1.45 s instead of 2 s, which is weaker and follows the intended change. It now also requires the commit within 2 s. |
+| Since `d3e40d9`, `overload` repeats a burst that ends below the threshold, at most twice | Yes. Its jobs are checked, a hang still times out, and the stop needs the same threshold. Its blocks are not checked on the wire. The base run passed there without a repeat. |
+
+### Not checked
+
+- On `e1f16b5`: the runs with packet loss or a slow server, the saturated uplink, Spark 4 and the mixed fleet with TLS.
+- On both commits: the repair delays, several servers in a domain, more than six real servers, and saturated reads with servers of 0.1.0.
+- Packet loss with TLS, Spark or overload.
+- Single runs give no distribution.
