@@ -42,6 +42,19 @@ push also took over 0.5 s, so no spare had headroom.
 Repeating pushes alone did not work, since each spare was a new and therefore slow connection. The cause was the standing queue: sixteen
 copies of 128 KiB are five times what the queue held. The last row is why the guarantee asks for 5 Mbit/s for each application, twice this rate.
 
+The audit then suspected that the smaller window slows a cold start, where pushes are slow for lack of compiled code. The longest write of a new
+client with TLS, on new servers of 0.1.0 with six cores:
+
+| Minimum window | Cold start, three runs | Saturated link: longest redirect, stall |
+|---|---|---|
+| `afa9f5d` | 3.3, 3.7, 2.6 s | 5.4, 10.7 s |
+| Never shrinks | 2.8, 2.7, 3.2 s | |
+| Shrinks at once | 3.8, 3.2, 3.9 s | 2.6, 3.8 s in 10 runs |
+| Shrinks after 3 s without a fast push (rejected) | 2.2, 3.0, 3.0 s | 4.1, **5.0 s** in 12 runs |
+| Shrinks 3 s after the window was last empty (chosen) | 3.1, 2.3, 4.2 s | 3.6, 3.6 s in 12 runs |
+
+The cold figures overlap, so the gain is likely but not shown. Blocks of 128 KiB were not repeated with the last row.
+
 ## One server with a slow link
 
 One of six servers is limited to 1 Mbit/s for 30 s under `record-load`, some of whose clients use `replication=server`.
