@@ -37,9 +37,6 @@ final class WriteWindow {
 
   private static final double MAX_MINIMUM_DIVISOR = 4;
 
-  /** This soon after the window was empty, slow pushes more likely mean a new JVM. */
-  private static final Duration START_PERIOD = Duration.ofSeconds(3);
-
   private final ClientContext context;
   private final PushLatencies latencies;
 
@@ -50,7 +47,6 @@ final class WriteWindow {
   private final DecayingSum recentlySavedBytes = new DecayingSum(TARGET_DELAY);
   private long assignedBytes;
   private long lastSaveNanos;
-  private long lastIdleNanos;
 
   WriteWindow(ClientContext context, PushLatencies latencies) {
     this.latencies = latencies;
@@ -59,9 +55,6 @@ final class WriteWindow {
 
   void addPending(SealedBuffer buffer) {
     buffer.progressNanos = context.getNanos();
-    if (assignedBytes == 0 && !hasPending()) {
-      lastIdleNanos = buffer.progressNanos;
-    }
     pendingBuffers.computeIfAbsent(buffer.attempt, attempt -> new ArrayDeque<>()).add(buffer);
   }
 
@@ -145,10 +138,7 @@ final class WriteWindow {
    * link, whose queue would otherwise overflow and starve some connections.
    */
   private double getMinimumBytes() {
-    double divisor =
-        context.hasElapsed(lastIdleNanos, START_PERIOD)
-            ? (double) latencies.getBaselineNanos(false) / FULL_MINIMUM_LATENCY.toNanos()
-            : 1;
+    double divisor = (double) latencies.getBaselineNanos(false) / FULL_MINIMUM_LATENCY.toNanos();
     return Math.min(GroupBuffer.MAX_PAYLOAD_BYTES, context.settings().maxPushBytes() / 2)
         / Math.min(MAX_MINIMUM_DIVISOR, Math.max(1, divisor));
   }
