@@ -51,10 +51,10 @@ client with TLS, on new servers of 0.1.0 with six cores:
 | Never shrinks | 2.8, 2.7, 3.2 s | |
 | Shrinks at once (chosen) | 3.8, 3.2, 3.9 s | 2.6, 3.8 s in 10 runs |
 | Shrinks after 3 s without a fast push (rejected) | 2.2, 3.0, 3.0 s | 4.1, **5.0 s** in 12 runs |
-| Shrinks 3 s after the window was last empty (`8345b95`, reverted) | 3.1, 2.3, 4.2 s | 3.6, 3.6 s in 12 runs; **6.1 s** in the audit |
+| Shrinks 3 s after the window was last empty (`8345b95`, reverted) | 3.1, 2.3, 4.2 s | 3.6, 3.6 s in 12 runs; stalls of **2.5 to 8.0 s** in the audit, against 1.2 to 2.0 s |
 
-The cold figures overlap, so the gain of a delay is likely but not shown, and both variants lose the margin on the link. A cold start with
-too little CPU may therefore be up to a second slower than before. Telling a cold JVM from a full queue needs another signal than latency.
+The cold figures overlap, and both delayed variants lose the margin on the link. My twelve runs shared eight cores and missed that. In the
+audit's runs `afa9f5d` also took up to 5.4 s when cold, so a cost of the smaller window, of up to a second, is neither shown nor excluded.
 
 ## One server with a slow link
 
