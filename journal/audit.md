@@ -662,6 +662,7 @@ An outage of 110 s failed no read. One of 135 s failed 10 reads, without a loss 
 Wire format 1, disk format 1. **No run delivered a wrong byte or lost data. `6978b22` broke the limit of 120 s, and `e1f16b5` fixes that.** The
 saturated reads, the saturated uplink and three stopped domains now pass with unchanged seeds, workloads and limits. **The audit is not clean:** see
 [Failures](#failures). The product code of the two commits differs only in when a server reports read progress, so not every run was repeated.
+A later change [failed and was reverted](#the-reverted-8345b95), so `1f9f243` has the product code of `e1f16b5`.
 
 Each cluster had six cores, beside three others; the saturated reads shared theirs. Each command ran once on a commit, and was judged by
 that commit's `docs/guarantees.md`. The network faults used the [method above](#method).
@@ -669,7 +670,7 @@ that commit's `docs/guarantees.md`. The network faults used the [method above](#
 | Run that failed before | Then | `6978b22` | `e1f16b5` |
 |---|---|---|---|
 | Three of six overloaded servers stop: redirect | 5.7 s | 2.9 s | 3.0 s; 3.6 s with a new seed |
-| 8 applications write over 20 Mbit/s; a kill, a planned stop: longest stall | 8.8, 4.7 s | 1.1, 2.0 s. The kill left no block to redirect. | |
+| 8 applications write over 20 Mbit/s; a kill, a planned stop: longest stall | 8.8, 4.7 s | 1.1, 2.0 s. The kill left no block to redirect. | Six kills: 1.1 to 4.6 s |
 | 8 applications read 400 MB over 20 Mbit/s (160 s at line rate) | 8 jobs failed | Correct after 261 s | 234 s |
 | 32 read 1.9 GB over 100 Mbit/s (150 s), now with a planned restart | 32 failed | 229 s | 231 s |
 | 32 read 3 GB from disks of 5 MiB/s (191 s) | 19 failed | 223 s | 225 s |
@@ -726,17 +727,32 @@ The saturated links carried 1.46 to 1.62 times the payload.
 | With disks of 512 KiB/s, **32 of 32 jobs failed** as unavailable. | The servers take so slow a disk for hung. | The same result. The documentation now excludes it. |
 | With 1% loss and a round trip of 12 to 25 ms, two jobs' waits summed to **5.4 and 5.7 s**, in a rolling restart and a kill. | Probably the network: without a fault, a job waited 5.3 s, and that run also exited with 1. | Not fixed. The documentation now excludes it. |
 | With one slow or lossy server, seven jobs' waits summed to **5.0 to 7.3 s**. A `disk` read took 47.7 s. | A job meets that server repeatedly. | Not fixed. Excluded on both commits. |
-| In the mixed fleet with TLS, one write of the new client took **5.6 s**, 2 s after its start. No fault was active, and every node was 0.1.0. | Probably [cold TLS](#the-delays-of-seed-9202). In three alternating starts, the longest write was 2.7, 2.9 and 4.1 s with the client of `afa9f5d`, and 4.1, 4.0 and 4.5 s with that of `e1f16b5`. | Open. The new client may be slower while it lacks CPU. |
+| In the mixed fleet with TLS, one write of the new client took **5.6 s**, 2 s after its start. No fault was active, and every node was 0.1.0. | Probably [cold TLS](#the-delays-of-seed-9202). In three alternating starts, the longest write was 2.7, 2.9 and 4.1 s with the client of `afa9f5d`, and 4.1, 4.0 and 4.5 s with that of `e1f16b5`. | Not fixed. Later starts reached 5.4 s with the client of `afa9f5d` and 5.8 s with that of 0.1.0, so it is not new. Excluded since `1f9f243`. |
 | The base `overload` **timed out** in its third burst, waiting for a mean dirty fraction of 0.7, before the stop. | Not established. In 22 instrumented bursts the peak was 0.75 to 0.90, lowest in that burst. So it probably missed the threshold, but a hang is not excluded. | It passed, which is no fix. |
 
 Under overload, recorded jobs waited up to 15.5 s for flow control. The histories exempt those faults.
 
+### The reverted `8345b95`
+
+It kept the full minimum window for a writer's first 3 s, to shorten the writes with cold TLS. **It broke the saturated uplink:** without a fault,
+an application stalled for 6.1 s. Six alternating runs confirmed that:
+
+| Longest application stall | `e1f16b5` | `8345b95` |
+|---|---|---|
+| No fault | 1.2, 1.3, 1.3, 1.4, 1.5, 2.0 s | 2.5, **5.7, 6.1, 6.4, 8.0, 8.4 s** |
+| A kill | 1.1, 1.5, 2.3, 2.4, 3.1, 4.6 s | 2.0, 2.1, 2.3, 2.4, 2.5, 2.8 s |
+
+Cold TLS still took 3.5, **5.4** and 1.6 s, against 4.5, **5.4** and 3.1 s with the client of `afa9f5d`. The mixed fleet with TLS exited with 1 for a
+write of 5.8 s by the client of 0.1.0, and the run with loss and delay for a sum of 5.3 s. `faults` with the new seed 62143, five `overload` variations and
+2,500 simulation seeds had no violation.
+
 ### The guarantees became weaker
 
-Since `afa9f5d`, three edits of `docs/guarantees.md` narrow a guarantee.
+From `afa9f5d` to `1f9f243`, four edits of `docs/guarantees.md` narrow a guarantee.
 
-- The limits of 5 s now exclude a slow or lossy server, loss above 1% and, since `e1f16b5`, anything but a "data-centre network", which has no
-  figure. The limit for a crash or pause had no condition on the network. The requirements have none either.
+- The limits of 5 s now exclude a slow or lossy server, loss above 1%, and any loss with a round trip above 10 ms. Loss with a round trip between
+  that of a bridge and 10 ms was not measured. The limit for a crash or pause had no condition on the network, and the requirements have none.
+- They also exclude the first seconds of TLS on nodes of 0.1.0. This and the round trip were added after runs failed.
 - Time in the queue of an available server never counted towards the 120 s. Now its first 5 s count, and so does a queue that does not advance.
   The code did not keep the earlier promise.
 - The new promise that saturation fails no read was limited, after its failure, to disk operations under 4 s and responses under 10 minutes.
@@ -761,7 +777,7 @@ Reading found no loss, wrong answer or leak. Three risks were not measured:
 
 ### Not checked
 
-- On `e1f16b5`: the runs with packet loss or a slow server, the saturated uplink, Spark 4 and the mixed fleet with TLS.
+- On `e1f16b5`: the runs with packet loss or a slow server, a planned stop on the saturated uplink, Spark 4 and the mixed fleet with TLS.
 - On both commits: the repair delays, several servers in a domain, more than six real servers, and saturated reads with servers of 0.1.0.
 - Packet loss with TLS, Spark or overload.
 - Single runs give no distribution.
