@@ -108,3 +108,5 @@ were not attributed; a repeated locate request has up to 1 MiB of inline blocks.
 | `throughput --shape large`, job time | 1.79, 2.44, 1.91 s | 1.49, 2.44, 1.81 s |
 | ... server CPU | 2.80, 3.64, 2.88 s/GB | 2.87, 3.68, 2.90 s/GB |
 | `throughput --shape tiny`, job time | 2.02, 1.65, 2.04 s | 2.03, 1.59, 2.00 s |
+
+Three runs of `upgrade` on 32 cores with `e1f16b5`, which did not alternate with the old code: added p99 0.068, 0.031, 0.037 s (noise 0.09, 0.10, 0.09 s), duration 51, 47, 44 s, longest read wait 0.01 s.
