@@ -1,5 +1,7 @@
 package io.faro.coordinator;
 
+import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.leader.CoordinatorService;
 import io.faro.coordinator.raft.GroupBootstrap;
 import io.faro.coordinator.raft.RaftNode;

@@ -62,8 +62,12 @@ class ArchitectureTest {
             "io.faro.client..",
             "io.faro.server..",
             "io.faro.storage..",
+            "io.faro.coordinator.application..",
             "io.faro.coordinator.leader..",
+            "io.faro.coordinator.maintenance..",
+            "io.faro.coordinator.membership..",
             "io.faro.coordinator.state..",
+            "io.faro.coordinator.upgrade..",
             "io.faro.transport.rpc..")
         .and()
         .haveNameNotMatching(".*\\.(Blocking\\w*|ServerProcess|WarmUp)(\\$.*)?")

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.supervisor.NodeKind;
-import io.faro.coordinator.CoordinatorOptions;
 import io.faro.coordinator.CoordinatorProcess;
+import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.Address;
 import io.faro.core.config.Configuration;
 import io.faro.transport.auth.KeyRing;

@@ -2,7 +2,7 @@ package io.faro.cli.local;
 
 import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.NodeKind;
-import io.faro.coordinator.CoordinatorOptions;
+import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.Limits;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;

@@ -1,7 +1,7 @@
 package io.faro.cli.node;
 
-import io.faro.coordinator.CoordinatorOptions;
 import io.faro.coordinator.CoordinatorProcess;
+import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.coordinator.page.StatusPage;
 import io.faro.transport.net.Network;
 import java.util.Map;

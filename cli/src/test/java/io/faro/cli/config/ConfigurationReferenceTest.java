@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.cli.admin.AdminOptions;
 import io.faro.client.ClientOptions;
-import io.faro.coordinator.CoordinatorOptions;
+import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;
 import io.faro.server.ServerOptions;

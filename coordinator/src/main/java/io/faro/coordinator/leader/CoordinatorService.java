@@ -1,9 +1,12 @@
 package io.faro.coordinator.leader;
 
 import com.google.protobuf.MessageLite;
-import io.faro.coordinator.CoordinatorSettings;
+import io.faro.coordinator.config.CoordinatorSettings;
+import io.faro.coordinator.membership.ServerChannel;
 import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
@@ -84,7 +87,7 @@ public final class CoordinatorService {
     serveCluster(service);
     serveAdministration(service);
     serveUpgrades(service);
-    loop.scheduleRepeating(Leader.TICK_INTERVAL, () -> findLeader().ifPresent(Leader::tick));
+    loop.scheduleRepeating(LeaderClock.TICK_INTERVAL, () -> findLeader().ifPresent(Leader::tick));
   }
 
   /** Returns the status, or fails with {@code NOT_LEADER}. */

@@ -1,10 +1,25 @@
 package io.faro.coordinator.leader;
 
-import io.faro.coordinator.CoordinatorSettings;
+import io.faro.coordinator.application.Applications;
+import io.faro.coordinator.config.CoordinatorSettings;
+import io.faro.coordinator.maintenance.MaintenanceLocks;
+import io.faro.coordinator.maintenance.ServerAdministration;
+import io.faro.coordinator.maintenance.ServerVerifier;
+import io.faro.coordinator.membership.FleetLoad;
+import io.faro.coordinator.membership.GroupAdministration;
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.membership.ServerActivity;
+import io.faro.coordinator.membership.ServerChannel;
 import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.coordinator.upgrade.UpcomingServers;
+import io.faro.coordinator.upgrade.UpgradeCommands;
+import io.faro.coordinator.upgrade.UpgradeController;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.KeyRing;
@@ -29,8 +44,6 @@ import java.util.function.Function;
  * discarded with its soft state when the term ends. One event loop owns it.
  */
 final class Leader {
-  static final Duration TICK_INTERVAL = Duration.ofMillis(250);
-
   /** Lets one pass of the controllers serve the events that arrive together. */
   private static final Duration ADVANCE_DELAY = Duration.ofMillis(20);
 
@@ -74,7 +87,7 @@ final class Leader {
     upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
-    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getUpcomingServers());
+    fleetLoad = computeFleetLoad();
   }
 
   /** Runs {@code operation}, and releases its result or failure once its changes are committed. */
@@ -92,7 +105,7 @@ final class Leader {
 
   void tick() {
     membership.tick();
-    fleetLoad = FleetLoad.compute(state, membership, upgradeController.getUpcomingServers());
+    fleetLoad = computeFleetLoad();
     applications.tick(fleetLoad);
     groupAdministration.tick();
     advanceControllers();
@@ -176,7 +189,7 @@ final class Leader {
   private RenewLeaseResponse describeLease(RenewLeaseRequest request) {
     // The loads may be one tick old, but must cover every server of the map.
     if (fleetLoad.serverLoads().size() != state.getCluster().getNextServerId()) {
-      fleetLoad = FleetLoad.compute(state, membership, upgradeController.getUpcomingServers());
+      fleetLoad = computeFleetLoad();
     }
     return RenewLeaseResponse.newBuilder()
         .setMemberList(
@@ -185,6 +198,11 @@ final class Leader {
         .setServerLoads(fleetLoad.serverLoads())
         .setRenewIntervalMillis(applications.getRenewIntervalMillis())
         .build();
+  }
+
+  private FleetLoad computeFleetLoad() {
+    UpcomingServers upcoming = upgradeController.getUpcomingServers();
+    return FleetLoad.compute(state, membership, upcoming.flushAheadIds(), upcoming.avoidedIds());
   }
 
   private boolean affectsMaintenance(HeartbeatRequest previous, HeartbeatRequest current) {

@@ -3,6 +3,7 @@ package io.faro.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.faro.coordinator.application.Applications;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.proto.ApplicationRequest;

@@ -3,8 +3,9 @@ package io.faro.coordinator.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.faro.coordinator.CoordinatorSettings;
+import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.LeaderClock;
 import io.faro.core.Address;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ClusterStatus;
@@ -52,7 +53,7 @@ final class FakeCluster {
     group = new FakeGroup(this);
     keyRing = KeyRing.generate(time.getRandom());
     leader = newLeader();
-    time.scheduleRepeating(Leader.TICK_INTERVAL, () -> getLeader().tick());
+    time.scheduleRepeating(LeaderClock.TICK_INTERVAL, () -> getLeader().tick());
     IntStream.range(0, serverCount).forEach(index -> addServer());
     runSeconds(3);
   }

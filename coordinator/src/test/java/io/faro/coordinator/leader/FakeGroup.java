@@ -2,6 +2,7 @@ package io.faro.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.coordinator.membership.GroupAdministration;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;

@@ -1,5 +1,6 @@
 package io.faro.coordinator.leader;
 
+import io.faro.coordinator.membership.ServerChannel;
 import io.faro.core.placement.ClusterMap;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.DiskReport;

@@ -6,6 +6,7 @@ import static io.faro.transport.proto.UpgradeState.UPGRADE_STATE_RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.transport.proto.CoordinatorList;
 import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.proto.CoordinatorState;

@@ -1,7 +1,7 @@
 package io.faro.testing.simulation;
 
-import io.faro.coordinator.CoordinatorOptions;
-import io.faro.coordinator.CoordinatorSettings;
+import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.leader.CoordinatorService;
 import io.faro.coordinator.proto.ChangeBatch;
 import io.faro.coordinator.proto.StateSnapshot;

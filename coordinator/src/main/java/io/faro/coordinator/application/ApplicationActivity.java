@@ -1,0 +1,85 @@
+package io.faro.coordinator.application;
+
+import io.faro.coordinator.proto.ApplicationRecord;
+import io.faro.transport.proto.ApplicationState;
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.WaitTimes;
+
+/** An application's record with its lease and usage, which are not replicated. */
+final class ApplicationActivity {
+  private final ApplicationRecord record;
+  private final WaitTimes.Builder waitTimes = WaitTimes.newBuilder();
+  private ApplicationState state = ApplicationState.APPLICATION_STATE_RUNNING;
+  private long endEpochMillis;
+  private long renewedMillis;
+  private long storedBytes;
+  private long peakStoredBytes;
+
+  ApplicationActivity(ApplicationRecord record, long nowMillis) {
+    this.record = record;
+    this.renewedMillis = nowMillis;
+  }
+
+  long getId() {
+    return record.getApplicationId();
+  }
+
+  RegisterApplicationRequest getRegistration() {
+    return record.getRegistration();
+  }
+
+  boolean isRunning() {
+    return state == ApplicationState.APPLICATION_STATE_RUNNING;
+  }
+
+  void end(ApplicationState endState, long epochMillis) {
+    state = endState;
+    endEpochMillis = epochMillis;
+    storedBytes = 0;
+  }
+
+  void renewLease(long nowMillis) {
+    renewedMillis = nowMillis;
+  }
+
+  long getRenewedMillis() {
+    return renewedMillis;
+  }
+
+  long getStoredBytes() {
+    return storedBytes;
+  }
+
+  void addStoredBytes(long byteCount) {
+    if (isRunning()) {
+      storedBytes += byteCount;
+      peakStoredBytes = Math.max(peakStoredBytes, storedBytes);
+    }
+  }
+
+  void addWaitTimes(WaitTimes added) {
+    waitTimes
+        .setFlowControlMillis(waitTimes.getFlowControlMillis() + added.getFlowControlMillis())
+        .setWriteRedirectMillis(waitTimes.getWriteRedirectMillis() + added.getWriteRedirectMillis())
+        .setReadUnavailableMillis(
+            waitTimes.getReadUnavailableMillis() + added.getReadUnavailableMillis())
+        .setFetchMillis(waitTimes.getFetchMillis() + added.getFetchMillis())
+        .setPushMillis(waitTimes.getPushMillis() + added.getPushMillis());
+  }
+
+  ApplicationStatus.Builder toStatus() {
+    return ApplicationStatus.newBuilder()
+        .setApplicationId(getId())
+        .setName(getRegistration().getName())
+        .setUser(getRegistration().getUser())
+        .setExternalId(getRegistration().getExternalId())
+        .setDiskDurability(getRegistration().getDiskDurability())
+        .setState(state)
+        .setStartEpochMillis(record.getStartEpochMillis())
+        .setEndEpochMillis(endEpochMillis)
+        .setStoredBytes(storedBytes)
+        .setPeakStoredBytes(peakStoredBytes)
+        .setWaitTimes(waitTimes);
+  }
+}

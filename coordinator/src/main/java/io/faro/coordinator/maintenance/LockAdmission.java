@@ -1,0 +1,102 @@
+package io.faro.coordinator.maintenance;
+
+import io.faro.coordinator.membership.FleetLoad;
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.HeartbeatRequest;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides whether a set of servers may restart now. */
+final class LockAdmission {
+  /** Above this mean dirty fraction, the other servers cannot take the redirected writes. */
+  private static final double MAX_DIRTY_FRACTION = 0.9;
+
+  private final ClusterState state;
+  private final Membership membership;
+
+  LockAdmission(ClusterState state, Membership membership) {
+    this.state = state;
+    this.membership = membership;
+  }
+
+  /** Returns why {@code servers}, all of one domain, must wait; empty if they are admitted. */
+  Optional<String> findBlockingReason(List<ServerRecord> servers) {
+    int domain = servers.get(0).getMember().getDomain();
+    List<ServerRecord> otherDomainServers =
+        state.getServers().stream()
+            .filter(server -> server.getMember().getDomain() != domain && !server.getDead())
+            .toList();
+    return findConflictingLock(servers, domain)
+        .or(() -> findUnavailableServer(otherDomainServers))
+        .or(() -> findCopyOrCapacityObstacle(servers, otherDomainServers));
+  }
+
+  private Optional<String> findConflictingLock(List<ServerRecord> servers, int domain) {
+    return state.getLocks().stream()
+        .filter(
+            lock ->
+                lock.getDomain() != domain
+                    || servers.stream()
+                        .anyMatch(
+                            server ->
+                                ClusterState.findLockedServer(lock, Membership.getId(server))
+                                    != null))
+        .findFirst()
+        .map(
+            lock ->
+                "lock '%s' holds servers of domain %d"
+                    .formatted(lock.getLockId(), lock.getDomain()));
+  }
+
+  /** A server that is down, but not yet dead, holds copies that nobody has repaired. */
+  private Optional<String> findUnavailableServer(List<ServerRecord> servers) {
+    return servers.stream()
+        .filter(server -> server.getDrained() || !membership.isLive(server))
+        .findFirst()
+        .map(
+            server ->
+                "server '%s' of domain %d is restarting or silent"
+                    .formatted(Membership.getName(server), server.getMember().getDomain()));
+  }
+
+  /** If no other domain takes writes, neither a second copy nor headroom can be waited for. */
+  private Optional<String> findCopyOrCapacityObstacle(
+      List<ServerRecord> servers, List<ServerRecord> otherDomainServers) {
+    List<ServerRecord> receivers =
+        otherDomainServers.stream()
+            .filter(server -> server.getDecommissionMapVersion() == 0)
+            .toList();
+    if (receivers.isEmpty()) {
+      return Optional.empty();
+    }
+    for (ServerRecord server : servers) {
+      HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+      if (membership.isLive(server)
+          && heartbeat.getKnownMapVersion() < state.getCluster().getRepairMapVersion()) {
+        return Optional.of(
+            "server '%s' has not yet checked its blocks after the last failure"
+                .formatted(Membership.getName(server)));
+      }
+      if (membership.isLive(server) && heartbeat.getUnderReplicatedBytes() > 0) {
+        return Optional.of(
+            "server '%s' has %d under-replicated bytes"
+                .formatted(Membership.getName(server), heartbeat.getUnderReplicatedBytes()));
+      }
+    }
+    double dirtyFraction =
+        receivers.stream().mapToDouble(this::getUnavailableBufferFraction).average().orElseThrow();
+    return dirtyFraction > MAX_DIRTY_FRACTION
+        ? Optional.of(
+            "the buffers of the other domains are %d%% full"
+                .formatted(Math.round(100 * dirtyFraction)))
+        : Optional.empty();
+  }
+
+  private double getUnavailableBufferFraction(ServerRecord server) {
+    return FleetLoad.isServing(server, membership)
+        ? FleetLoad.getDirtyFraction(membership.getActivity(server).getHeartbeat().getLoad())
+        : 1;
+  }
+}

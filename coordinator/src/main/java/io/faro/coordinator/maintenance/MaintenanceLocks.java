@@ -1,0 +1,324 @@
+package io.faro.coordinator.maintenance;
+
+import io.faro.coordinator.config.CoordinatorSettings;
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.Change;
+import io.faro.coordinator.proto.LockRecord;
+import io.faro.coordinator.proto.LockedServer;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.Checks;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.LeaderClock;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.core.Limits;
+import io.faro.transport.proto.AcquireLockRequest;
+import io.faro.transport.proto.AcquireLockResponse;
+import io.faro.transport.proto.DrainOrder;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.MaintenanceLockStatus;
+import io.faro.transport.proto.ReleaseLockRequest;
+import io.faro.transport.proto.ReleaseLockResponse;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The maintenance locks: their drain orders, their expiry, and the commands of external tools. */
+public final class MaintenanceLocks {
+  /** The id of the upgrade controller's lock. */
+  public static final String UPGRADE_LOCK_ID = "faro-upgrade";
+
+  public static final long MAX_TTL_MILLIS = Duration.ofDays(365).toMillis();
+  private static final Logger LOG = LoggerFactory.getLogger(MaintenanceLocks.class);
+
+  private final CoordinatorSettings settings;
+  private final LeaderClock clock;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private final Membership membership;
+  private final LockAdmission admission;
+  private final ServerVerifier verifier;
+
+  /** A lock from an earlier leader is absent: its time to live starts with this leader. */
+  private final Map<String, Long> renewedMillisById = new HashMap<>();
+
+  public MaintenanceLocks(
+      CoordinatorSettings settings,
+      LeaderClock clock,
+      StateWriter writer,
+      Membership membership,
+      ServerVerifier verifier) {
+    this.settings = settings;
+    this.clock = clock;
+    this.writer = writer;
+    this.state = writer.getState();
+    this.membership = membership;
+    this.admission = new LockAdmission(state, membership);
+    this.verifier = verifier;
+  }
+
+  public AcquireLockResponse acquireLock(AcquireLockRequest request) {
+    Limits.checkRange("ttl_millis", request.getTtlMillis(), 0, MAX_TTL_MILLIS);
+    List<ServerRecord> servers = resolveServersOfOneDomain(request.getServersList());
+    String lockId = request.getLockId().isEmpty() ? deriveLockId(servers) : request.getLockId();
+    checkExternalLockId(lockId);
+    LockRecord.Builder requested =
+        LockRecord.newBuilder()
+            .setLockId(lockId)
+            .setReason(Checks.sanitize(request.getReason()))
+            .setTtlMillis(
+                request.getTtlMillis() == 0
+                    ? settings.restartTimeout().toMillis()
+                    : request.getTtlMillis())
+            .setExternal(true);
+    LockRecord existing = state.findLock(lockId);
+    if (existing == null) {
+      servers.forEach(server -> requested.addServers(newLockedServer(server)));
+      Optional<String> blockingReason = tryAcquire(requested, servers);
+      if (blockingReason.isPresent()) {
+        return AcquireLockResponse.newBuilder().setWaitingReason(blockingReason.get()).build();
+      }
+    } else {
+      renewLock(existing, servers, requested.getTtlMillis());
+    }
+    Optional<String> drainObstacle = findDrainObstacle(servers);
+    return AcquireLockResponse.newBuilder()
+        .setLock(describeLock(Objects.requireNonNull(state.findLock(lockId))))
+        .setDrained(drainObstacle.isEmpty())
+        .setWaitingReason(drainObstacle.orElse(""))
+        .build();
+  }
+
+  public ReleaseLockResponse releaseLock(ReleaseLockRequest request) {
+    LockRecord lock = findLockToRelease(request);
+    Optional<String> blockingReason = Optional.empty();
+    if (lock != null) {
+      checkExternalLockId(lock.getLockId());
+      if (request.getForce()) {
+        removeLock(lock);
+      } else {
+        putLock(lock.toBuilder().setReleasing(true).build());
+        blockingReason = advanceRelease(lock);
+      }
+    }
+    return ReleaseLockResponse.newBuilder()
+        .setReleased(blockingReason.isEmpty())
+        .setWaitingReason(blockingReason.orElse(""))
+        .build();
+  }
+
+  /** Takes {@code lock} on {@code servers}, or returns what admission waits for. */
+  public Optional<String> tryAcquire(LockRecord.Builder lock, List<ServerRecord> servers) {
+    Optional<String> blockingReason = admission.findBlockingReason(servers);
+    if (blockingReason.isEmpty()) {
+      LOG.info(
+          "Lock {} holds {}", lock.getLockId(), servers.stream().map(Membership::getName).toList());
+      renewedMillisById.put(lock.getLockId(), clock.getMillis());
+      putLock(lock.setDomain(servers.get(0).getMember().getDomain()).build());
+    }
+    return blockingReason;
+  }
+
+  /** Takes a server out of its lock, and ends the lock if it was the last one. */
+  public void unlockServer(int serverId) {
+    LockRecord lock = state.findLockOfServer(serverId);
+    if (lock == null) {
+      return;
+    }
+    List<LockedServer> remaining =
+        lock.getServersList().stream().filter(entry -> entry.getServerId() != serverId).toList();
+    if (remaining.isEmpty()) {
+      writer.write(Change.newBuilder().setRemoveLock(lock.getLockId()));
+      renewedMillisById.remove(lock.getLockId());
+    } else {
+      writer.write(
+          Change.newBuilder().setPutLock(lock.toBuilder().clearServers().addAllServers(remaining)));
+    }
+    verifier.forget(serverId);
+    ServerRecord server = getServer(serverId);
+    // A server that has not returned has used up its time, so its repair starts now.
+    membership.putServer(
+        server.toBuilder().setDrained(server.getDrained() && membership.isLive(server)));
+    membership.requestHeartbeats(List.of(serverId));
+  }
+
+  public void removeLock(LockRecord lock) {
+    listServerIds(lock).forEach(this::unlockServer);
+  }
+
+  /** Ends the external locks that have expired or have passed verification. */
+  public void advance() {
+    for (LockRecord lock : List.copyOf(state.getLocks())) {
+      if (lock.getExternal() && getRemainingMillis(lock) == 0) {
+        LOG.warn("Lock {} expired", lock.getLockId());
+        removeLock(lock);
+      } else if (lock.getReleasing()) {
+        var unused = advanceRelease(lock);
+      }
+    }
+  }
+
+  public Optional<DrainOrder> findDrainOrder(ServerRecord server) {
+    LockRecord lock = state.findLockOfServer(Membership.getId(server));
+    if (lock == null || lock.getReleasing()) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(membership.findDrainTarget(server))
+        .map(
+            entry ->
+                DrainOrder.newBuilder()
+                    .setIncarnation(entry.getIncarnation())
+                    .setTargetVersion(entry.getTargetVersion())
+                    .setAwaitSignal(lock.getExternal())
+                    .build());
+  }
+
+  public long getRemainingMillis(LockRecord lock) {
+    return Math.max(
+        0,
+        renewedMillisById.getOrDefault(lock.getLockId(), 0L)
+            + lock.getTtlMillis()
+            - clock.getMillis());
+  }
+
+  public MaintenanceLockStatus describeLock(LockRecord lock) {
+    return MaintenanceLockStatus.newBuilder()
+        .setLockId(lock.getLockId())
+        .setReason(lock.getReason())
+        .setDomain(lock.getDomain())
+        .addAllServerIds(listServerIds(lock))
+        .setRemainingMillis(getRemainingMillis(lock))
+        .setReleasing(lock.getReleasing())
+        .build();
+  }
+
+  private void renewLock(LockRecord lock, List<ServerRecord> servers, long ttlMillis) {
+    if (lock.getReleasing()
+        || !listServerIds(lock).equals(servers.stream().map(Membership::getId).toList())) {
+      throw Checks.newPreconditionFailure(
+          "lock '%s' holds servers %s%s; release it first"
+              .formatted(
+                  lock.getLockId(),
+                  listServerIds(lock),
+                  lock.getReleasing() ? " and awaits their verification" : ""));
+    }
+    renewedMillisById.put(lock.getLockId(), clock.getMillis());
+    putLock(lock.toBuilder().setTtlMillis(ttlMillis).build());
+  }
+
+  private void putLock(LockRecord lock) {
+    if (!lock.equals(state.findLock(lock.getLockId()))) {
+      writer.write(Change.newBuilder().setPutLock(lock));
+      listServerIds(lock)
+          .forEach(serverId -> membership.putServer(getServer(serverId).toBuilder()));
+      membership.requestHeartbeats(listServerIds(lock));
+    }
+  }
+
+  /** Ends {@code lock} if all its servers pass verification, or returns why one has not. */
+  private Optional<String> advanceRelease(LockRecord lock) {
+    List<String> obstacles = new ArrayList<>();
+    for (int serverId : listServerIds(lock)) {
+      VerificationResult result = verifier.verify(getServer(serverId));
+      if (!result.equals(VerificationResult.PASSED)) {
+        obstacles.add(
+            "server '" + Membership.getName(getServer(serverId)) + "' " + result.reason());
+      }
+    }
+    if (obstacles.isEmpty()) {
+      LOG.info("Lock {} is released", lock.getLockId());
+      removeLock(lock);
+    }
+    return obstacles.stream().findFirst();
+  }
+
+  private Optional<String> findDrainObstacle(List<ServerRecord> servers) {
+    return servers.stream()
+        .filter(
+            server ->
+                !server.getDrained()
+                    && !server.getDead()
+                    && membership.findDrainTarget(server) != null)
+        .findFirst()
+        .map(
+            server -> {
+              HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+              String progress =
+                  heartbeat.getFailure().isEmpty()
+                      ? "has " + heartbeat.getLoad().getDirtyBytes() + " bytes to flush"
+                      : "cannot drain: " + heartbeat.getFailure();
+              return "server '"
+                  + Membership.getName(server)
+                  + "' "
+                  + (membership.isLive(server) ? progress : "is silent");
+            });
+  }
+
+  private @Nullable LockRecord findLockToRelease(ReleaseLockRequest request) {
+    if (!request.getLockId().isEmpty()) {
+      return state.findLock(request.getLockId());
+    }
+    List<LockRecord> locks =
+        resolveServersOfOneDomain(request.getServersList()).stream()
+            .map(server -> state.findLockOfServer(Membership.getId(server)))
+            .filter(Objects::nonNull)
+            .distinct()
+            .toList();
+    if (locks.size() > 1) {
+      throw Checks.newPreconditionFailure(
+          "the servers are in several locks; release each of "
+              + locks.stream().map(LockRecord::getLockId).toList());
+    }
+    return locks.isEmpty() ? null : locks.get(0);
+  }
+
+  private List<ServerRecord> resolveServersOfOneDomain(List<String> names) {
+    List<ServerRecord> servers =
+        names.stream()
+            .map(membership::resolveServer)
+            .distinct()
+            .sorted(Comparator.comparingInt(Membership::getId))
+            .toList();
+    List<Integer> domains =
+        servers.stream().map(server -> server.getMember().getDomain()).distinct().toList();
+    if (domains.size() != 1) {
+      throw new IllegalArgumentException(
+          "a lock needs one or more servers of one upgrade domain, got domains " + domains);
+    }
+    return servers;
+  }
+
+  private ServerRecord getServer(int serverId) {
+    return Objects.requireNonNull(state.findServer(serverId));
+  }
+
+  private static void checkExternalLockId(String lockId) {
+    Checks.checkIdentifier("lock_id", lockId);
+    if (lockId.equals(UPGRADE_LOCK_ID)) {
+      throw new IllegalArgumentException(
+          "lock '" + lockId + "' belongs to the upgrade; pause or roll back the upgrade instead");
+    }
+  }
+
+  /** A server is in at most one lock, so its id identifies the lock. */
+  private static String deriveLockId(List<ServerRecord> servers) {
+    return "lock-" + Membership.getId(servers.get(0));
+  }
+
+  private static LockedServer.Builder newLockedServer(ServerRecord server) {
+    return LockedServer.newBuilder()
+        .setServerId(Membership.getId(server))
+        .setIncarnation(server.getRegistration().getIncarnation());
+  }
+
+  private static List<Integer> listServerIds(LockRecord lock) {
+    return lock.getServersList().stream().map(LockedServer::getServerId).toList();
+  }
+}

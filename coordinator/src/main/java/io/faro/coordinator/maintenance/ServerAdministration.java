@@ -1,0 +1,113 @@
+package io.faro.coordinator.maintenance;
+
+import io.faro.coordinator.application.Applications;
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.Checks;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.MemberEntry;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RemoveServerRequest;
+import io.faro.transport.proto.ServerStatus;
+
+/** The commands that list, decommission and remove servers. */
+public final class ServerAdministration {
+  private final ClusterState state;
+  private final Membership membership;
+  private final MaintenanceLocks locks;
+  private final Applications applications;
+
+  public ServerAdministration(
+      ClusterState state,
+      Membership membership,
+      MaintenanceLocks locks,
+      Applications applications) {
+    this.state = state;
+    this.membership = membership;
+    this.locks = locks;
+    this.applications = applications;
+  }
+
+  public ServerStatus decommissionServer(DecommissionServerRequest request) {
+    ServerRecord server = membership.resolveServer(request.getServer());
+    if (request.getCancel()) {
+      server = membership.putServer(server.toBuilder().clearDecommissionMapVersion());
+    } else if (server.getDecommissionMapVersion() == 0) {
+      checkBlocksCanMove(server);
+      server =
+          membership.putServer(
+              server.toBuilder().setDecommissionMapVersion(state.getCluster().getMapVersion() + 1));
+    }
+    return describeServer(server);
+  }
+
+  public Empty removeServer(RemoveServerRequest request) {
+    ServerRecord server = membership.resolveServer(request.getServer());
+    if (!request.getForce() && !server.getDead() && !isDecommissioned(server)) {
+      throw Checks.newPreconditionFailure(
+          "server '%s' is neither dead nor decommissioned; decommission it, or use --force"
+              .formatted(Membership.getName(server)));
+    }
+    locks.unlockServer(Membership.getId(server));
+    membership.removeServer(server);
+    applications.recordInventory(
+        Membership.getId(server), Inventory.getDefaultInstance(), HeartbeatResponse.newBuilder());
+    return Empty.getDefaultInstance();
+  }
+
+  public ServerStatus describeServer(ServerRecord server) {
+    MemberEntry member = server.getMember();
+    RegisterServerRequest registration = server.getRegistration();
+    HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+    return ServerStatus.newBuilder()
+        .setServerId(member.getServerId())
+        .setName(registration.getName())
+        .setAddress(member.getAddress())
+        .setHttpAddress(registration.getHttpAddress())
+        .setRack(registration.getRack())
+        .setDomain(member.getDomain())
+        .setStatus(member.getStatus())
+        .setVersion(registration.getVersion())
+        .setIncarnation(registration.getIncarnation())
+        .setRepairEpoch(member.getRepairEpoch())
+        .setLive(membership.isLive(server))
+        .setPhaseValue(heartbeat.getPhaseValue())
+        .setLoad(heartbeat.getLoad())
+        .setUnderReplicatedBytes(heartbeat.getUnderReplicatedBytes())
+        .setFailure(heartbeat.getFailure())
+        .setHeartbeatAgeMillis(membership.getSilenceMillis(server))
+        .setDecommissioned(isDecommissioned(server))
+        .build();
+  }
+
+  private boolean isDecommissioned(ServerRecord server) {
+    HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+    return server.getDecommissionMapVersion() != 0
+        && heartbeat.getKnownMapVersion()
+            >= Math.max(
+                server.getDecommissionMapVersion(), state.getCluster().getRepairMapVersion())
+        && heartbeat.getUnderReplicatedBytes() == 0;
+  }
+
+  private void checkBlocksCanMove(ServerRecord server) {
+    String name = Membership.getName(server);
+    if (server.getDead()) {
+      throw Checks.newPreconditionFailure(
+          "server '" + name + "' is dead and cannot copy blocks; remove it instead");
+    }
+    if (state.getServers().stream()
+        .noneMatch(
+            other ->
+                !other.equals(server)
+                    && !other.getDead()
+                    && other.getDecommissionMapVersion() == 0)) {
+      throw Checks.newPreconditionFailure(
+          "no other server can take the blocks of server '" + name + "'");
+    }
+  }
+}

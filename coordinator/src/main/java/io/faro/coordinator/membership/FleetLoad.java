@@ -1,0 +1,114 @@
+package io.faro.coordinator.membership;
+
+import com.google.protobuf.ByteString;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerPhase;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A summary of the last heartbeats.
+ *
+ * @param serverLoads the value of {@code RenewLeaseResponse.server_loads}
+ * @param dirtyFraction the mean over the serving servers
+ * @param usableDiskBytes stored plus free bytes; 0 while a server has yet to report its disks
+ */
+public record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
+  private static final int NOT_SERVING = 255;
+  private static final int FULL = 254;
+
+  /** An active server that has not yet sent this leader a heartbeat. */
+  private static final int UNKNOWN = 64;
+
+  /** Disk use below this fraction does not affect placement. */
+  private static final double DISK_USE_THRESHOLD = 0.5;
+
+  /**
+   * Avoided servers count as full. One that flushes ahead counts as at least as dirty as the mean
+   * of those that do not, because it would otherwise attract more writes than its disk can take.
+   */
+  public static FleetLoad compute(
+      ClusterState state,
+      Membership membership,
+      Set<Integer> flushAheadIds,
+      Set<Integer> avoidedIds) {
+    List<ServerRecord> servingServers = new ArrayList<>();
+    byte[] loads = new byte[state.getCluster().getNextServerId()];
+    Arrays.fill(loads, (byte) NOT_SERVING);
+    double dirtyFractionSum = 0;
+    double maxPushRate = 1;
+    long usableDiskBytes = 0;
+    boolean allReported = true;
+    for (ServerRecord server : state.getServers()) {
+      ServerActivity activity = membership.getActivity(server);
+      ServerLoad load = activity.getHeartbeat().getLoad();
+      usableDiskBytes += server.getDead() ? 0 : getStoredBytes(load) + getFreeBytes(load);
+      allReported &= server.getDead() || activity.hasHeartbeat();
+      if (isServing(server, membership)) {
+        servingServers.add(server);
+        dirtyFractionSum += getDirtyFraction(load);
+        maxPushRate = Math.max(maxPushRate, activity.getPushBytesPerSecond());
+      } else if (!activity.hasHeartbeat()
+          && server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
+        loads[Membership.getId(server)] = UNKNOWN;
+      }
+    }
+    double usualDirtyFraction =
+        servingServers.stream()
+            .filter(server -> !flushAheadIds.contains(Membership.getId(server)))
+            .map(server -> membership.getActivity(server).getHeartbeat().getLoad())
+            .mapToDouble(FleetLoad::getDirtyFraction)
+            .average()
+            .orElse(0);
+    for (ServerRecord server : servingServers) {
+      int serverId = Membership.getId(server);
+      double minDirtyFraction = flushAheadIds.contains(serverId) ? usualDirtyFraction : 0;
+      loads[serverId] =
+          (byte)
+              (avoidedIds.contains(serverId)
+                  ? FULL
+                  : computeLoad(membership.getActivity(server), minDirtyFraction, maxPushRate));
+    }
+    return new FleetLoad(
+        ByteString.copyFrom(loads),
+        dirtyFractionSum / Math.max(1, servingServers.size()),
+        allReported ? usableDiskBytes : 0);
+  }
+
+  public static boolean isServing(ServerRecord server, Membership membership) {
+    return server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
+        && membership.isLive(server)
+        && membership.getActivity(server).getHeartbeat().getPhase()
+            == ServerPhase.SERVER_PHASE_SERVING;
+  }
+
+  public static double getDirtyFraction(ServerLoad load) {
+    return (double) load.getDirtyBytes() / Math.max(1, load.getBufferCapacityBytes());
+  }
+
+  /** Returns the mean of buffer use and relative push rate, or the disk use if that is higher. */
+  private static int computeLoad(
+      ServerActivity activity, double minDirtyFraction, double maxPushRate) {
+    ServerLoad load = activity.getHeartbeat().getLoad();
+    double dirtyFraction = Math.max(minDirtyFraction, getDirtyFraction(load));
+    double traffic = (dirtyFraction + activity.getPushBytesPerSecond() / maxPushRate) / 2;
+    long storedBytes = getStoredBytes(load);
+    double diskUse = (double) storedBytes / Math.max(1, storedBytes + getFreeBytes(load));
+    double diskPressure = (diskUse - DISK_USE_THRESHOLD) / (1 - DISK_USE_THRESHOLD);
+    return (int) (FULL * Math.min(1, Math.max(0, Math.max(traffic, diskPressure))));
+  }
+
+  private static long getStoredBytes(ServerLoad load) {
+    return load.getDisksList().stream().mapToLong(DiskReport::getStoredBytes).sum();
+  }
+
+  private static long getFreeBytes(ServerLoad load) {
+    return load.getDisksList().stream().mapToLong(DiskReport::getFreeBytes).sum();
+  }
+}

@@ -1,0 +1,69 @@
+package io.faro.coordinator.membership;
+
+import com.google.protobuf.ByteString;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.MemberEntry;
+import io.faro.transport.proto.MemberList;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Encodes the cluster map, whole or as a delta of the changes that this leader has made. */
+public final class MapEncoder {
+  private final ClusterState state;
+
+  /** The latest change of each member after {@link #minBaseVersion}, by its map version. */
+  private final NavigableMap<Long, MemberEntry> changesByVersion = new TreeMap<>();
+
+  private final Map<Integer, Long> changeVersionsByServerId = new HashMap<>();
+  private long minBaseVersion;
+  private ByteString wholeMap = ByteString.EMPTY;
+  private long wholeMapVersion;
+
+  MapEncoder(ClusterState state) {
+    this.state = state;
+    this.minBaseVersion = getVersion();
+  }
+
+  /** Records that the current map version added or changed {@code member}. */
+  void recordChange(MemberEntry member) {
+    Long previousVersion = changeVersionsByServerId.put(member.getServerId(), getVersion());
+    if (previousVersion != null) {
+      changesByVersion.remove(previousVersion);
+    }
+    changesByVersion.put(getVersion(), member);
+  }
+
+  /** Records that no delta leads to the current map version, as after a removal. */
+  void resetChanges() {
+    minBaseVersion = getVersion();
+    changesByVersion.clear();
+    changeVersionsByServerId.clear();
+  }
+
+  /** Returns the value of a {@code member_list} field for a peer that has {@code knownVersion}. */
+  public ByteString encodeUpdate(long knownVersion, boolean acceptsDelta) {
+    long version = getVersion();
+    if (knownVersion >= version) {
+      return ByteString.EMPTY;
+    }
+    MemberList.Builder list = MemberList.newBuilder().setVersion(version);
+    if (acceptsDelta && knownVersion > 0 && knownVersion >= minBaseVersion) {
+      return list.setBaseVersion(knownVersion)
+          .addAllMembers(changesByVersion.tailMap(knownVersion, false).values())
+          .build()
+          .toByteString();
+    }
+    if (wholeMapVersion != version) {
+      state.getServers().forEach(server -> list.addMembers(server.getMember()));
+      wholeMap = list.build().toByteString();
+      wholeMapVersion = version;
+    }
+    return wholeMap;
+  }
+
+  private long getVersion() {
+    return state.getCluster().getMapVersion();
+  }
+}

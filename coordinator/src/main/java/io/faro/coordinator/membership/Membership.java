@@ -1,0 +1,379 @@
+package io.faro.coordinator.membership;
+
+import io.faro.coordinator.config.CoordinatorSettings;
+import io.faro.coordinator.proto.Change;
+import io.faro.coordinator.proto.ClusterRecord;
+import io.faro.coordinator.proto.LockRecord;
+import io.faro.coordinator.proto.LockedServer;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.Checks;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.InitialStates;
+import io.faro.coordinator.state.LeaderClock;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.core.Address;
+import io.faro.core.Limits;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.MemberEntry;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RegisterServerResponse;
+import io.faro.transport.proto.ServerPhase;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The servers: registration, heartbeats, failure detection and the cluster map. */
+public final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int MAX_SERVERS = 10_000;
+  private static final int MAX_SERVER_ID = 1_000_000;
+
+  /** Paces the inventories of a large fleet at about 65 a second. */
+  private static final long INVENTORY_MILLIS_PER_SERVER = 15;
+
+  public final MapEncoder mapEncoder;
+  private final CoordinatorSettings settings;
+  private final LeaderClock clock;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private final Map<Integer, ServerActivity> activitiesById = new LinkedHashMap<>();
+  private boolean broadcastDue;
+
+  /** When most of the fleet was last silent. Servers get a whole dead timeout to reconnect. */
+  private long lastIsolatedMillis;
+
+  public Membership(CoordinatorSettings settings, LeaderClock clock, StateWriter writer) {
+    this.settings = settings;
+    this.clock = clock;
+    this.writer = writer;
+    this.state = writer.getState();
+    this.mapEncoder = new MapEncoder(state);
+    state.getServers().forEach(server -> resetActivity(getId(server)));
+  }
+
+  public static int getId(ServerRecord server) {
+    return server.getMember().getServerId();
+  }
+
+  public static String getName(ServerRecord server) {
+    return server.getRegistration().getName();
+  }
+
+  public RegisterServerResponse registerServer(RegisterServerRequest request) {
+    Checks.checkIdentifier("the server name", request.getName());
+    Limits.checkRange("server_id", request.getServerId(), 0, MAX_SERVER_ID);
+    String address = Address.parse(request.getAddress()).toString();
+    ServerRecord server = findServerByName(request.getName());
+    checkIdentity(request, server);
+    if (server == null) {
+      server = addServer(request, address);
+    } else if (request.getIncarnation() != server.getRegistration().getIncarnation()) {
+      startIncarnation(server, request, address);
+    }
+    return RegisterServerResponse.newBuilder()
+        .setClusterId(state.getCluster().getClusterId())
+        .setServerId(getId(server))
+        .build();
+  }
+
+  /**
+   * Returns the server whose registered incarnation sent {@code request}. Any other must register
+   * again, because only a registration names the cluster that its server id belongs to.
+   */
+  public ServerRecord getRegisteredServer(HeartbeatRequest request) {
+    ServerRecord server = state.findServer(request.getServerId());
+    if (server == null || server.getRegistration().getIncarnation() != request.getIncarnation()) {
+      throw Checks.newNotFoundFailure(
+          "this incarnation of server " + request.getServerId() + " is not registered");
+    }
+    return server;
+  }
+
+  /** Records a heartbeat, and returns the updated record of its server. */
+  public ServerRecord recordHeartbeat(
+      ServerRecord server, HeartbeatRequest request, ServerChannel channel) {
+    if (request.getKnownMapVersion() > state.getCluster().getMapVersion()) {
+      skipLostIds(request.getKnownMapVersion());
+    }
+    getActivity(server).recordHeartbeat(request, channel, clock.getMillis());
+    boolean drained =
+        request.getDrained() || request.getPhase() == ServerPhase.SERVER_PHASE_RESTARTING;
+    boolean lostBlocks = request.getLossCount() > server.getLossCount();
+    if (!server.getDead() && server.getDrained() == drained && !lostBlocks) {
+      return server;
+    }
+    ServerRecord.Builder updated = server.toBuilder().setDead(false).setDrained(drained);
+    if (lostBlocks) {
+      raiseRepairEpoch(updated.setLossCount(request.getLossCount()));
+    }
+    return putServer(updated);
+  }
+
+  /** Called when a peer holds a value that this log has not issued, so the log has lost entries. */
+  public void skipLostIds(long observedValue) {
+    LOG.warn("A peer knows the id or version {}, which the Raft log lacks", observedValue);
+    writer.writeCluster(
+        InitialStates.skipLostIds(state.getCluster(), observedValue, clock.getEpochMillis())
+            .toBuilder());
+    mapEncoder.resetChanges();
+  }
+
+  /** Declares silent servers dead, and announces urgent map changes. */
+  public void tick() {
+    long nowMillis = clock.getMillis();
+    if (isMostOfFleetSilent()) {
+      lastIsolatedMillis = nowMillis;
+    } else if (nowMillis - lastIsolatedMillis > settings.deadTimeout().toMillis()) {
+      for (ServerRecord server : List.copyOf(state.getServers())) {
+        if (!server.getDead() && isOverdue(server)) {
+          putServer(server.toBuilder().setDead(true));
+        }
+      }
+    }
+    if (broadcastDue) {
+      broadcastDue = false;
+      requestHeartbeats(List.copyOf(activitiesById.keySet()));
+    }
+  }
+
+  /**
+   * Returns whether more than half of the active servers have been silent for half of the dead
+   * timeout. The likely cause is then the leader's own network, so silence proves nothing.
+   */
+  public boolean isMostOfFleetSilent() {
+    int activeCount = 0;
+    int silentCount = 0;
+    for (ServerRecord server : state.getServers()) {
+      if (server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
+        activeCount++;
+        silentCount += getSilenceMillis(server) > settings.deadTimeout().toMillis() / 2 ? 1 : 0;
+      }
+    }
+    return silentCount > 1 && silentCount * 2 > activeCount;
+  }
+
+  /** Asks servers for a heartbeat, once the changes that its response reflects are committed. */
+  public void requestHeartbeats(Collection<Integer> serverIds) {
+    writer.runAfterCommit(
+        () ->
+            serverIds.stream()
+                .map(activitiesById::get)
+                .filter(Objects::nonNull)
+                .forEach(ServerActivity::requestHeartbeat));
+  }
+
+  /** Writes {@code server} with its derived status, and advances the map version if needed. */
+  public ServerRecord putServer(ServerRecord.Builder server) {
+    server.getMemberBuilder().setStatus(deriveStatus(server.build()));
+    ServerRecord updated = server.build();
+    ServerRecord previous = state.findServer(getId(updated));
+    if (previous == null || !previous.getMember().equals(updated.getMember())) {
+      MemberEntry member = updated.getMember();
+      LOG.info(
+          "Server {} at {} is {} with repair epoch {}",
+          getName(updated),
+          member.getAddress(),
+          ProtoConversions.fromProto(member.getStatus()),
+          member.getRepairEpoch());
+      advanceMapVersion(previous != null && startsRepair(previous.getMember(), member));
+      mapEncoder.recordChange(member);
+      broadcastDue |=
+          previous != null && !previous.getMember().getAddress().equals(member.getAddress());
+    }
+    if (!updated.equals(previous)) {
+      writer.write(Change.newBuilder().setPutServer(updated));
+    }
+    return updated;
+  }
+
+  public void removeServer(ServerRecord server) {
+    LOG.info("Server {} is removed", getName(server));
+    writer.write(Change.newBuilder().setRemoveServer(getId(server)));
+    writer.writeCluster(state.getCluster().toBuilder().addRemovedServerIds(getId(server)));
+    advanceMapVersion(true);
+    mapEncoder.resetChanges();
+    activitiesById.remove(getId(server));
+  }
+
+  /** Returns the lock entry that names the current incarnation of {@code server}, if any. */
+  public @Nullable LockedServer findDrainTarget(ServerRecord server) {
+    LockRecord lock = state.findLockOfServer(getId(server));
+    LockedServer entry = lock == null ? null : ClusterState.findLockedServer(lock, getId(server));
+    return entry != null && entry.getIncarnation() == server.getRegistration().getIncarnation()
+        ? entry
+        : null;
+  }
+
+  /** Returns the server with this name or, failing that, this decimal id. */
+  public ServerRecord resolveServer(String nameOrId) {
+    ServerRecord server = findServerByName(nameOrId);
+    if (server == null && nameOrId.matches("\\d{1,9}")) {
+      server = state.findServer(Integer.parseInt(nameOrId));
+    }
+    if (server == null) {
+      throw Checks.newNotFoundFailure(
+          "no server has the name or id '" + Checks.sanitize(nameOrId) + "'");
+    }
+    return server;
+  }
+
+  public ServerActivity getActivity(ServerRecord server) {
+    return Objects.requireNonNull(activitiesById.get(getId(server)));
+  }
+
+  public boolean isLive(ServerRecord server) {
+    return getActivity(server).isLive(clock.getMillis());
+  }
+
+  public long getSilenceMillis(ServerRecord server) {
+    return getActivity(server).getSilenceMillis(clock.getMillis());
+  }
+
+  public long getInventoryIntervalMillis() {
+    return INVENTORY_MILLIS_PER_SERVER * state.getServers().size();
+  }
+
+  private boolean isOverdue(ServerRecord server) {
+    long silenceMillis = getSilenceMillis(server);
+
+    boolean locked = findDrainTarget(server) != null;
+    if (server.getDrained()) {
+      return !locked && silenceMillis > settings.restartTimeout().toMillis();
+    }
+    // A locked server that this leader never heard may have drained during the failover.
+    return silenceMillis > settings.deadTimeout().toMillis()
+        && (!locked || getActivity(server).hasHeartbeat());
+  }
+
+  private @Nullable ServerRecord findServerByName(String name) {
+    return state.getServers().stream()
+        .filter(server -> getName(server).equals(name))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void checkIdentity(RegisterServerRequest request, @Nullable ServerRecord sameName) {
+    Checks.checkClusterId(
+        "the server's data", request.getClusterId(), state.getCluster().getClusterId());
+    checkNotRemoved(request.getServerId());
+    ServerRecord sameId = state.findServer(request.getServerId());
+    if (request.getServerId() != 0 && !Objects.equals(sameId, sameName)) {
+      throw Checks.newPreconditionFailure(
+          "the data directories belong to server %d (%s), not to the server named '%s'"
+              .formatted(
+                  request.getServerId(),
+                  sameId == null ? "unknown" : getName(sameId),
+                  request.getName()));
+    }
+  }
+
+  private void checkNotRemoved(int serverId) {
+    if (state.findServer(serverId) == null
+        && state.getCluster().getRemovedServerIdsList().contains(serverId)) {
+      throw Checks.newRemovalFailure(
+          "server " + serverId + " was removed; erase its data directories to add it as a new one");
+    }
+  }
+
+  /** A new server brings an id only if the log entry that issued the id was lost. */
+  private ServerRecord addServer(RegisterServerRequest request, String address) {
+    if (state.getServers().size() >= MAX_SERVERS) {
+      throw Checks.newPreconditionFailure(
+          "the cluster has its maximum of " + MAX_SERVERS + " servers");
+    }
+    int nextServerId = state.getCluster().getNextServerId();
+    int serverId = request.getServerId() == 0 ? nextServerId : request.getServerId();
+    writer.writeCluster(
+        state.getCluster().toBuilder().setNextServerId(Math.max(nextServerId, serverId + 1)));
+    resetActivity(serverId);
+    int domain = DomainAssigner.chooseDomain(state.getServers(), request.getRack());
+    return putServer(
+        ServerRecord.newBuilder()
+            .setMember(
+                MemberEntry.newBuilder()
+                    .setServerId(serverId)
+                    .setAddress(address)
+                    .setDomain(domain))
+            .setRegistration(request)
+            .setCleanStart(true));
+  }
+
+  private void startIncarnation(
+      ServerRecord server, RegisterServerRequest request, String address) {
+    if (request.getIncarnation() == server.getPreviousIncarnation()) {
+      throw Checks.newRemovalFailure(
+          "a later process has registered as server '%s' at %s"
+              .formatted(getName(server), server.getMember().getAddress()));
+    }
+    if (isLive(server)
+        && !server.getDrained()
+        && !server.getMember().getAddress().equals(address)) {
+      throw Checks.newUnavailableFailure(
+          "a server named '%s' is running at %s; names must be unique"
+              .formatted(getName(server), server.getMember().getAddress()));
+    }
+    long lastIncarnation = server.getRegistration().getIncarnation();
+    ServerRecord.Builder updated =
+        server.toBuilder()
+            .setRegistration(request)
+            .setPreviousIncarnation(lastIncarnation)
+            .setCleanStart(request.getRecoveredIncarnation() == lastIncarnation)
+            .setLossCount(0)
+            .setDead(false)
+            .setDrained(false);
+    updated.getMemberBuilder().setAddress(address);
+    if (!updated.getCleanStart()) {
+      raiseRepairEpoch(updated);
+    }
+    resetActivity(getId(server));
+    putServer(updated);
+  }
+
+  /** An epoch is a map version, so that it also rises across a recovery from quorum loss. */
+  private void raiseRepairEpoch(ServerRecord.Builder server) {
+    server.getMemberBuilder().setRepairEpoch(state.getCluster().getMapVersion() + 1);
+  }
+
+  /** Offsets the first inventory by server id, so that a new leader does not get all at once. */
+  private void resetActivity(int serverId) {
+    long nowMillis = clock.getMillis();
+    long offsetMillis = INVENTORY_MILLIS_PER_SERVER * (serverId % (state.getServers().size() + 1));
+    activitiesById.put(serverId, new ServerActivity(nowMillis, nowMillis + offsetMillis));
+  }
+
+  private MemberStatus deriveStatus(ServerRecord server) {
+    if (server.getDead()) {
+      return MemberStatus.MEMBER_STATUS_DEAD;
+    }
+    if (server.getDecommissionMapVersion() != 0) {
+      return MemberStatus.MEMBER_STATUS_DECOMMISSIONING;
+    }
+    return server.getDrained() || findDrainTarget(server) != null
+        ? MemberStatus.MEMBER_STATUS_MAINTENANCE
+        : MemberStatus.MEMBER_STATUS_ACTIVE;
+  }
+
+  private static boolean startsRepair(MemberEntry previous, MemberEntry current) {
+    return current.getRepairEpoch() != previous.getRepairEpoch()
+        || (current.getStatus() != previous.getStatus()
+            && (current.getStatus() == MemberStatus.MEMBER_STATUS_DEAD
+                || current.getStatus() == MemberStatus.MEMBER_STATUS_DECOMMISSIONING));
+  }
+
+  private void advanceMapVersion(boolean startsRepair) {
+    ClusterRecord.Builder cluster = state.getCluster().toBuilder();
+    cluster.setMapVersion(cluster.getMapVersion() + 1);
+    if (startsRepair) {
+      cluster.setRepairMapVersion(cluster.getMapVersion());
+      broadcastDue = true;
+    }
+    writer.writeCluster(cluster);
+  }
+}

@@ -1,0 +1,84 @@
+package io.faro.coordinator.membership;
+
+import io.faro.transport.proto.HeartbeatRequest;
+import org.jspecify.annotations.Nullable;
+
+/** What the leader has heard from one incarnation of a server. It is not replicated. */
+public final class ServerActivity {
+  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+  private static final long LIVE_MILLIS = 3 * HEARTBEAT_INTERVAL_MILLIS;
+
+  private static final long MIN_RATE_SAMPLE_MILLIS = 900;
+  private static final double RATE_SAMPLE_WEIGHT = 0.3;
+
+  private HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
+  private @Nullable ServerChannel channel;
+  private long lastHeardMillis;
+  private boolean heartbeatRequested;
+  private long nextInventoryMillis;
+  private long rateSampleMillis;
+  private long rateSamplePushedBytes;
+  private double pushBytesPerSecond;
+
+  public ServerActivity(long nowMillis, long firstInventoryMillis) {
+    this.lastHeardMillis = nowMillis;
+    this.nextInventoryMillis = firstInventoryMillis;
+  }
+
+  public void recordHeartbeat(
+      HeartbeatRequest request, ServerChannel requestChannel, long nowMillis) {
+    long sampleMillis = nowMillis - rateSampleMillis;
+    if (!hasHeartbeat() || sampleMillis >= MIN_RATE_SAMPLE_MILLIS) {
+      long pushedBytes = request.getLoad().getPushedBytes();
+      if (hasHeartbeat()) {
+        double rate = (pushedBytes - rateSamplePushedBytes) * 1e3 / sampleMillis;
+        pushBytesPerSecond += RATE_SAMPLE_WEIGHT * (rate - pushBytesPerSecond);
+      }
+      rateSampleMillis = nowMillis;
+      rateSamplePushedBytes = pushedBytes;
+    }
+    heartbeat = request.hasInventory() ? request.toBuilder().clearInventory().build() : request;
+    channel = requestChannel;
+    lastHeardMillis = nowMillis;
+    heartbeatRequested = false;
+  }
+
+  /** Asks the server to send a heartbeat now, at most once between two heartbeats. */
+  void requestHeartbeat() {
+    if (channel != null && !heartbeatRequested) {
+      heartbeatRequested = true;
+      channel.requestHeartbeat();
+    }
+  }
+
+  /** Returns whether the next heartbeat should bring an inventory. */
+  public boolean isInventoryDue(long nowMillis) {
+    return nowMillis + HEARTBEAT_INTERVAL_MILLIS >= nextInventoryMillis;
+  }
+
+  public void scheduleInventory(long dueMillis) {
+    nextInventoryMillis = dueMillis;
+  }
+
+  public boolean hasHeartbeat() {
+    return channel != null;
+  }
+
+  /** Returns the last heartbeat, without its inventory; the default instance before the first. */
+  public HeartbeatRequest getHeartbeat() {
+    return heartbeat;
+  }
+
+  long getSilenceMillis(long nowMillis) {
+    return nowMillis - lastHeardMillis;
+  }
+
+  /** Returns whether the last heartbeat is recent and its connection is still open. */
+  boolean isLive(long nowMillis) {
+    return channel != null && channel.isOpen() && getSilenceMillis(nowMillis) <= LIVE_MILLIS;
+  }
+
+  double getPushBytesPerSecond() {
+    return pushBytesPerSecond;
+  }
+}

@@ -1,0 +1,2 @@
+/** The status page. */
+package io.faro.coordinator.page;

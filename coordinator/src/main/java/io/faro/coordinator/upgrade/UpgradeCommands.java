@@ -1,0 +1,285 @@
+package io.faro.coordinator.upgrade;
+
+import io.faro.coordinator.config.CoordinatorSettings;
+import io.faro.coordinator.maintenance.MaintenanceLocks;
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.Change;
+import io.faro.coordinator.proto.LockRecord;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.proto.UpgradeRecord;
+import io.faro.coordinator.state.Checks;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.LeaderClock;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.core.Limits;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.ResumeUpgradeRequest;
+import io.faro.transport.proto.StartUpgradeRequest;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.TargetVersionRequest;
+import io.faro.transport.proto.TargetVersionResponse;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.UpgradeStep;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The upgrade commands. They edit the plan, and {@link UpgradeController} carries it out. */
+public final class UpgradeCommands {
+  private static final int DEFAULT_WAVE_SIZE = 20;
+  private static final int MAX_WAVE_SIZE = 10_000;
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeCommands.class);
+
+  private final CoordinatorSettings settings;
+  private final LeaderClock clock;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private final MaintenanceLocks locks;
+  private final CoordinatorGroup group;
+
+  public UpgradeCommands(
+      CoordinatorSettings settings,
+      LeaderClock clock,
+      StateWriter writer,
+      MaintenanceLocks locks,
+      CoordinatorGroup group) {
+    this.settings = settings;
+    this.clock = clock;
+    this.writer = writer;
+    this.state = writer.getState();
+    this.locks = locks;
+    this.group = group;
+  }
+
+  /** Starts an upgrade. It may replace a paused one, whose rollback versions it then keeps. */
+  public void startUpgrade(StartUpgradeRequest request) {
+    Checks.checkIdentifier("request_id", request.getRequestId());
+    Limits.checkRange("wave_size", request.getWaveSize(), 0, MAX_WAVE_SIZE);
+    Limits.checkRange("max_waves", request.getMaxWaves(), 0, MAX_WAVE_SIZE);
+    Limits.checkRange(
+        "restart_timeout_millis",
+        request.getRestartTimeoutMillis(),
+        0,
+        MaintenanceLocks.MAX_TTL_MILLIS);
+    String targetVersion = request.getTargetVersion();
+    if (!targetVersion.isEmpty()) {
+      Checks.checkVersion(targetVersion);
+    }
+    if (request.getRequestId().equals(state.getUpgrade().getRequestId())) {
+      return;
+    }
+    UpgradeStatus previous = state.getUpgrade().getStatus();
+    if (previous.getState() == UpgradeState.UPGRADE_STATE_RUNNING
+        || previous.getStepsList().stream()
+            .anyMatch(step -> step.getState() == StepState.STEP_STATE_RESTARTING)) {
+      throw Checks.newPreconditionFailure(
+          "upgrade "
+              + previous.getUpgradeId()
+              + " is in progress; pause it and let its wave finish, or roll it back");
+    }
+    if (state.getServers().isEmpty()) {
+      throw Checks.newPreconditionFailure("the cluster has no server");
+    }
+    UpgradeStatus.Builder status =
+        newStatus()
+            .setTargetVersion(targetVersion)
+            .setWaveSize(request.getWaveSize() == 0 ? DEFAULT_WAVE_SIZE : request.getWaveSize())
+            .addAllSteps(planSteps(targetVersion, previous));
+    LOG.info("Upgrade {} to version '{}' starts", status.getUpgradeId(), targetVersion);
+    writeUpgrade(
+        UpgradeRecord.newBuilder()
+            .setStatus(status)
+            .setRequestId(request.getRequestId())
+            .setWaveLimit(request.getMaxWaves())
+            .setRestartTimeoutMillis(
+                request.getRestartTimeoutMillis() == 0
+                    ? settings.restartTimeout().toMillis()
+                    : request.getRestartTimeoutMillis()));
+  }
+
+  public void pauseUpgrade() {
+    UpgradeRecord.Builder upgrade =
+        editUpgrade(
+            "paused", UpgradeState.UPGRADE_STATE_RUNNING, UpgradeState.UPGRADE_STATE_PAUSED);
+    if (upgrade.getStatus().getState() == UpgradeState.UPGRADE_STATE_RUNNING) {
+      upgrade
+          .getStatusBuilder()
+          .setState(UpgradeState.UPGRADE_STATE_PAUSED)
+          .setPauseReason("paused by an operator");
+      writeUpgrade(upgrade);
+    }
+  }
+
+  /** Resumes the upgrade, and gives each failed step another attempt. */
+  public void resumeUpgrade(ResumeUpgradeRequest request) {
+    Limits.checkRange("max_waves", request.getMaxWaves(), 0, MAX_WAVE_SIZE);
+    UpgradeRecord.Builder upgrade =
+        editUpgrade(
+            "resumed", UpgradeState.UPGRADE_STATE_RUNNING, UpgradeState.UPGRADE_STATE_PAUSED);
+    UpgradeStatus.Builder status = upgrade.getStatusBuilder();
+    if (status.getState() == UpgradeState.UPGRADE_STATE_RUNNING) {
+      return;
+    }
+    for (UpgradeStep.Builder step : status.getStepsBuilderList()) {
+      if (step.getState() == StepState.STEP_STATE_FAILED) {
+        step.setState(StepState.STEP_STATE_PENDING).setRetry(true).clearDetail();
+      }
+    }
+    status.setState(UpgradeState.UPGRADE_STATE_RUNNING).clearPauseReason().clearFailed();
+    writeUpgrade(
+        upgrade.setWaveLimit(
+            request.getMaxWaves() == 0 ? 0 : status.getWavesCount() + request.getMaxWaves()));
+  }
+
+  /** Replaces the upgrade with one that returns each process it touched to its previous version. */
+  public void rollBackUpgrade() {
+    UpgradeRecord.Builder upgrade =
+        editUpgrade(
+            "rolled back",
+            UpgradeState.UPGRADE_STATE_RUNNING,
+            UpgradeState.UPGRADE_STATE_PAUSED,
+            UpgradeState.UPGRADE_STATE_COMPLETED);
+    UpgradeStatus previous = upgrade.getStatus();
+    if (previous.getRollback()) {
+      return;
+    }
+    UpgradeStatus.Builder status =
+        newStatus().setRollback(true).setWaveSize(previous.getWaveSize());
+    for (UpgradeStep step : previous.getStepsList()) {
+      if (!step.getTargetVersion().isEmpty()
+          && !step.getTargetVersion().equals(step.getFromVersion())) {
+        boolean unverified =
+            step.getDrainedIncarnation() != 0 && step.getState() != StepState.STEP_STATE_DONE;
+        status.addSteps(
+            UpgradeStep.newBuilder()
+                .setServerId(step.getServerId())
+                .setName(step.getName())
+                .setFromVersion(step.getTargetVersion())
+                .setTargetVersion(step.getFromVersion())
+                .setRetry(unverified));
+      }
+    }
+    List<String> versions =
+        status.getStepsList().stream().map(UpgradeStep::getTargetVersion).distinct().toList();
+    status.setTargetVersion(String.join(", ", versions));
+    LockRecord lock = state.findLock(MaintenanceLocks.UPGRADE_LOCK_ID);
+    if (lock != null) {
+      locks.removeLock(lock);
+    }
+    LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), versions);
+    writeUpgrade(upgrade.setStatus(status).clearWaveLimit());
+  }
+
+  /** Lets servers write the newest disk format that all of them support. */
+  public void finalizeUpgrade() {
+    UpgradeRecord.Builder upgrade =
+        editUpgrade(
+            "finalized",
+            UpgradeState.UPGRADE_STATE_COMPLETED,
+            UpgradeState.UPGRADE_STATE_FINALIZED);
+    List<RegisterServerRequest> registrations =
+        state.getServers().stream()
+            .filter(server -> !server.getDead())
+            .map(ServerRecord::getRegistration)
+            .toList();
+    List<String> versions =
+        registrations.stream().map(RegisterServerRequest::getVersion).distinct().toList();
+    if (versions.size() > 1) {
+      throw Checks.newPreconditionFailure(
+          "the servers run versions " + versions + "; upgrade the remaining ones first");
+    }
+    int diskFormat =
+        registrations.stream().mapToInt(RegisterServerRequest::getMaxDiskFormat).min().orElse(0);
+    if (diskFormat > state.getCluster().getDiskFormat()) {
+      writer.writeCluster(state.getCluster().toBuilder().setDiskFormat(diskFormat));
+    }
+    upgrade.getStatusBuilder().setState(UpgradeState.UPGRADE_STATE_FINALIZED);
+    writeUpgrade(upgrade);
+  }
+
+  /**
+   * Returns the version that a process must start with: the target of a step that is restarting, or
+   * of any unfinished rollback step, whose process may be unable to start and receive a drain
+   * order.
+   */
+  public TargetVersionResponse getTargetVersion(TargetVersionRequest request) {
+    UpgradeStatus status = state.getUpgrade().getStatus();
+    TargetVersionResponse.Builder response = TargetVersionResponse.newBuilder();
+    for (UpgradeStep step : status.getStepsList()) {
+      if (step.getName().equals(request.getName())
+          && (step.getState() == StepState.STEP_STATE_RESTARTING
+              || (status.getRollback() && step.getState() != StepState.STEP_STATE_DONE))) {
+        response.setTargetVersion(step.getTargetVersion());
+      }
+    }
+    return response.build();
+  }
+
+  private List<UpgradeStep> planSteps(String targetVersion, UpgradeStatus previous) {
+    List<UpgradeStep.Builder> steps = new ArrayList<>();
+    state.getServers().stream()
+        .sorted(Comparator.comparingInt(server -> server.getMember().getDomain()))
+        .forEach(
+            server ->
+                steps.add(
+                    UpgradeStep.newBuilder()
+                        .setServerId(Membership.getId(server))
+                        .setName(Membership.getName(server))
+                        .setFromVersion(server.getRegistration().getVersion())));
+    if (!targetVersion.isEmpty()) {
+      group
+          .listMembers()
+          .forEach(
+              member ->
+                  steps.add(
+                      UpgradeStep.newBuilder()
+                          .setName(member.getAddress())
+                          .setFromVersion(member.getVersion())));
+    }
+    Map<String, String> rollbackVersionsByName = new HashMap<>();
+    if (previous.getState() == UpgradeState.UPGRADE_STATE_PAUSED && !previous.getRollback()) {
+      previous
+          .getStepsList()
+          .forEach(step -> rollbackVersionsByName.put(step.getName(), step.getFromVersion()));
+    }
+    return steps.stream()
+        .map(
+            step ->
+                step.setTargetVersion(targetVersion)
+                    .setFromVersion(
+                        rollbackVersionsByName.getOrDefault(step.getName(), step.getFromVersion()))
+                    .build())
+        .toList();
+  }
+
+  private UpgradeStatus.Builder newStatus() {
+    return UpgradeStatus.newBuilder()
+        .setUpgradeId(state.getUpgrade().getStatus().getUpgradeId() + 1)
+        .setState(UpgradeState.UPGRADE_STATE_RUNNING)
+        .setStartEpochMillis(clock.getEpochMillis());
+  }
+
+  private UpgradeRecord.Builder editUpgrade(String action, UpgradeState... allowedStates) {
+    UpgradeState currentState = state.getUpgrade().getStatus().getState();
+    if (currentState == UpgradeState.UPGRADE_STATE_NONE) {
+      throw Checks.newPreconditionFailure("no upgrade has been started");
+    }
+    if (!List.of(allowedStates).contains(currentState)) {
+      String stateName = currentState.name().replace("UPGRADE_STATE_", "").toLowerCase(Locale.ROOT);
+      throw Checks.newPreconditionFailure(
+          "the upgrade is " + stateName + ", so it cannot be " + action);
+    }
+    return state.getUpgrade().toBuilder();
+  }
+
+  private void writeUpgrade(UpgradeRecord.Builder upgrade) {
+    writer.write(Change.newBuilder().setPutUpgrade(upgrade));
+  }
+}

@@ -1,0 +1,324 @@
+package io.faro.coordinator.upgrade;
+
+import io.faro.coordinator.application.Applications;
+import io.faro.coordinator.maintenance.MaintenanceLocks;
+import io.faro.coordinator.maintenance.ServerVerifier;
+import io.faro.coordinator.maintenance.VerificationResult;
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.LockRecord;
+import io.faro.coordinator.proto.LockedServer;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.LeaderClock;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.UpgradeStep;
+import io.faro.transport.proto.UpgradeStepOrBuilder;
+import io.faro.transport.proto.UpgradeWave;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the upgrade plan: the servers wave by wave under a maintenance lock, then the
+ * coordinators. Its progress is in the replicated state, and each drain order names an incarnation,
+ * so a new leader continues without restarting a server twice.
+ */
+public final class UpgradeController {
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeController.class);
+  private static final long ADMISSION_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
+
+  /**
+   * With disk durability, readers that waited out one wave get this multiple of its duration to
+   * finish before the next wave starts.
+   */
+  private static final int WAVE_SPACING_FACTOR = 2;
+
+  private final LeaderClock clock;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private final Membership membership;
+  private final MaintenanceLocks locks;
+  private final ServerVerifier verifier;
+  private final Applications applications;
+  private final CoordinatorUpgrader coordinatorUpgrader;
+  private UpcomingServers upcomingServers = UpcomingServers.NONE;
+  private String waitingReason = "";
+  private long lastWaveEndMillis;
+  private long lastProgressMillis;
+
+  public UpgradeController(
+      LeaderClock clock,
+      StateWriter writer,
+      Membership membership,
+      MaintenanceLocks locks,
+      ServerVerifier verifier,
+      Applications applications,
+      CoordinatorGroup group) {
+    this.clock = clock;
+    this.writer = writer;
+    this.state = writer.getState();
+    this.membership = membership;
+    this.locks = locks;
+    this.verifier = verifier;
+    this.applications = applications;
+    this.coordinatorUpgrader = new CoordinatorUpgrader(clock, writer, group);
+  }
+
+  /** Takes every step that the current state allows. */
+  public void advance() {
+    UpgradeStatus before = state.getUpgrade().getStatus();
+    if (before.getState() != UpgradeState.UPGRADE_STATE_RUNNING
+        && before.getState() != UpgradeState.UPGRADE_STATE_PAUSED) {
+      lastProgressMillis = clock.getMillis();
+      return;
+    }
+    UpgradeEditor editor = new UpgradeEditor(state.getUpgrade());
+    boolean restarting = verifyWave(editor) || coordinatorUpgrader.verifyRestart(editor);
+    if (restarting || !editor.isRunning()) {
+      lastProgressMillis = clock.getMillis();
+    } else {
+      startNextRestart(editor);
+    }
+    if (clock.getMillis() - lastProgressMillis > ADMISSION_TIMEOUT_MILLIS) {
+      editor.pauseForFailure("no restart was admitted for an hour: " + editor.getWaitingReason());
+    }
+    updateUpcomingServers(editor);
+    waitingReason = editor.getWaitingReason();
+    editor.writeIfChanged(writer);
+  }
+
+  public UpcomingServers getUpcomingServers() {
+    return upcomingServers;
+  }
+
+  public UpgradeStatus describeUpgrade() {
+    UpgradeEditor editor = new UpgradeEditor(state.getUpgrade());
+    int plannedWaveCount = editor.getStatus().getWavesCount() + planWaves(editor).size();
+    return editor
+        .getStatus()
+        .setWaitingReason(waitingReason)
+        .setPlannedWaveCount(plannedWaveCount)
+        .build();
+  }
+
+  /** Checks the servers of the current wave, and returns whether any is still restarting. */
+  private boolean verifyWave(UpgradeEditor editor) {
+    List<UpgradeStep.Builder> steps = editor.listServerSteps(StepState.STEP_STATE_RESTARTING);
+    if (steps.isEmpty()) {
+      return false;
+    }
+    LockRecord lock = state.findLock(MaintenanceLocks.UPGRADE_LOCK_ID);
+    boolean timedOut = lock == null || locks.getRemainingMillis(lock) == 0;
+    for (UpgradeStep.Builder step : steps) {
+      ServerRecord server = state.findServer(step.getServerId());
+      if (server == null) {
+        step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it was removed");
+        continue;
+      }
+      editor.applyVerificationResult(step, verifyServer(step, server), timedOut);
+      if (lock != null && step.getState() != StepState.STEP_STATE_RESTARTING) {
+        locks.unlockServer(step.getServerId());
+      }
+    }
+    if (!editor.listServerSteps(StepState.STEP_STATE_RESTARTING).isEmpty()) {
+      return true;
+    }
+    editor
+        .getStatus()
+        .getWavesBuilder(editor.getStatus().getWavesCount() - 1)
+        .setEndEpochMillis(clock.getEpochMillis());
+    lastWaveEndMillis = clock.getMillis();
+    lastProgressMillis = lastWaveEndMillis;
+    return false;
+  }
+
+  private VerificationResult verifyServer(UpgradeStepOrBuilder step, ServerRecord server) {
+    if (server.getRegistration().getIncarnation() == step.getDrainedIncarnation()) {
+      String failure = membership.getActivity(server).getHeartbeat().getFailure();
+      if (!failure.isEmpty() && !server.getDrained() && membership.isLive(server)) {
+        return VerificationResult.ofFailure("cannot drain: " + failure);
+      }
+      return VerificationResult.ofPending(
+          membership.isLive(server) ? "is draining" : "has not returned");
+    }
+    VerificationResult versionResult =
+        VerificationResult.checkVersion(
+            server.getRegistration().getVersion(), step.getTargetVersion());
+    if (!versionResult.equals(VerificationResult.PASSED)) {
+      return versionResult;
+    }
+    // A retried step has already reported this, and repair has started.
+    if (!server.getCleanStart() && !step.getRetry()) {
+      return VerificationResult.ofFailure(
+          "returned without the complete checkpoint of a planned stop");
+    }
+    return verifier.verify(server);
+  }
+
+  private void startNextRestart(UpgradeEditor editor) {
+    for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
+      ServerRecord server = state.findServer(step.getServerId());
+      if (server != null && isAtTargetVersion(step, server)) {
+        step.setState(StepState.STEP_STATE_DONE);
+      }
+    }
+    List<List<UpgradeStep.Builder>> waves = planWaves(editor);
+    if (!waves.isEmpty()) {
+      List<UpgradeStep.Builder> wave = waves.get(0);
+      if (!editor.pauseAtWaveLimit()) {
+        findWaveObstacle(editor, wave)
+            .or(() -> tryStartWave(editor, wave))
+            .ifPresent(editor::setWaitingReason);
+      }
+    } else if (!coordinatorUpgrader.startNextRestart(editor)) {
+      for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
+        step.setState(StepState.STEP_STATE_SKIPPED)
+            .setDetail("it is dead, decommissioning or removed");
+      }
+      editor
+          .getStatus()
+          .setState(UpgradeState.UPGRADE_STATE_COMPLETED)
+          .setEndEpochMillis(clock.getEpochMillis());
+      LOG.info("Upgrade {} is complete", editor.getStatus().getUpgradeId());
+    }
+  }
+
+  /**
+   * A retried step is verified even so, because its last drain order may have named another
+   * version.
+   */
+  private static boolean isAtTargetVersion(UpgradeStepOrBuilder step, ServerRecord server) {
+    return !step.getRetry()
+        && !step.getTargetVersion().isEmpty()
+        && step.getTargetVersion().equals(server.getRegistration().getVersion());
+  }
+
+  /** Returns the remaining waves in order. Each is of one domain, and retried steps are first. */
+  private List<List<UpgradeStep.Builder>> planWaves(UpgradeEditor editor) {
+    List<List<UpgradeStep.Builder>> waves = new ArrayList<>();
+    List<UpgradeStep.Builder> pending = editor.listServerSteps(StepState.STEP_STATE_PENDING);
+    for (boolean retry : List.of(true, false)) {
+      Map<Integer, List<UpgradeStep.Builder>> lastWavesByDomain = new HashMap<>();
+      for (UpgradeStep.Builder step : pending) {
+        if (step.getRetry() == retry && isEligible(step)) {
+          int domain = getServer(step).getMember().getDomain();
+          List<UpgradeStep.Builder> wave = lastWavesByDomain.get(domain);
+          if (wave == null || wave.size() == editor.getStatus().getWaveSize()) {
+            wave = new ArrayList<>();
+            lastWavesByDomain.put(domain, wave);
+            waves.add(wave);
+          }
+          wave.add(step);
+        }
+      }
+    }
+    return waves;
+  }
+
+  private boolean isEligible(UpgradeStepOrBuilder step) {
+    ServerRecord server = state.findServer(step.getServerId());
+    return server != null
+        && !isAtTargetVersion(step, server)
+        && server.getDecommissionMapVersion() == 0
+        && (!server.getDead() || isFirstRollbackOfUnverifiedServer(step));
+  }
+
+  /** Such a server may be down, and is expected to return with the previous version. */
+  private static boolean isFirstRollbackOfUnverifiedServer(UpgradeStepOrBuilder step) {
+    return step.getRetry() && step.getDrainedIncarnation() == 0;
+  }
+
+  private Optional<String> findWaveObstacle(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
+    if (applications.hasDiskDurability()) {
+      long durationMillis = Math.min(editor.getRestartTimeoutMillis(), editor.getLastWaveMillis());
+      long remainingMillis =
+          lastWaveEndMillis + WAVE_SPACING_FACTOR * durationMillis - clock.getMillis();
+      if (remainingMillis > 0) {
+        return Optional.of(
+            "readers with disk durability get "
+                + (remainingMillis / 1_000 + 1)
+                + " s more to finish");
+      }
+    }
+    return wave.stream()
+        .filter(step -> !isFirstRollbackOfUnverifiedServer(step))
+        .map(this::getServer)
+        .filter(server -> !membership.isLive(server) || server.getDrained())
+        .findFirst()
+        .map(server -> "server '" + Membership.getName(server) + "' is restarting or silent");
+  }
+
+  private Optional<String> tryStartWave(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
+    UpgradeStatus.Builder status = editor.getStatus();
+    LockRecord.Builder lock =
+        LockRecord.newBuilder()
+            .setLockId(MaintenanceLocks.UPGRADE_LOCK_ID)
+            .setReason(
+                "wave " + (status.getWavesCount() + 1) + " of upgrade " + status.getUpgradeId())
+            .setTtlMillis(editor.getRestartTimeoutMillis());
+    for (UpgradeStep.Builder step : wave) {
+      lock.addServers(
+          LockedServer.newBuilder()
+              .setServerId(step.getServerId())
+              .setIncarnation(chooseDrainedIncarnation(step))
+              .setTargetVersion(step.getTargetVersion()));
+    }
+    Optional<String> obstacle = locks.tryAcquire(lock, wave.stream().map(this::getServer).toList());
+    if (obstacle.isEmpty()) {
+      wave.forEach(
+          step ->
+              step.setDrainedIncarnation(chooseDrainedIncarnation(step))
+                  .setState(StepState.STEP_STATE_RESTARTING));
+      status.addWaves(
+          UpgradeWave.newBuilder()
+              .setDomain(lock.getDomain())
+              .addAllServerIds(wave.stream().map(UpgradeStep.Builder::getServerId).toList())
+              .setStartEpochMillis(clock.getEpochMillis()));
+    }
+    return obstacle;
+  }
+
+  /**
+   * Returns the incarnation that must exit. If a retried server already runs a later one with the
+   * target version, that is the earlier one, so the server is verified and not restarted again.
+   */
+  private long chooseDrainedIncarnation(UpgradeStepOrBuilder step) {
+    RegisterServerRequest registration = getServer(step).getRegistration();
+    return step.getDrainedIncarnation() != 0
+            && VerificationResult.checkVersion(registration.getVersion(), step.getTargetVersion())
+                .equals(VerificationResult.PASSED)
+        ? step.getDrainedIncarnation()
+        : registration.getIncarnation();
+  }
+
+  private void updateUpcomingServers(UpgradeEditor editor) {
+    UpcomingServers updated =
+        UpcomingServers.select(
+            planWaves(editor).stream().limit(editor.getAllowedWaveCount()).toList(),
+            editor.estimateWaveMillis(clock.getEpochMillis()),
+            state.getServers().size());
+    List<Integer> addedIds =
+        updated.flushAheadIds().stream()
+            .filter(serverId -> !upcomingServers.flushAheadIds().contains(serverId))
+            .toList();
+    if (!addedIds.isEmpty()) {
+      membership.requestHeartbeats(addedIds);
+    }
+    upcomingServers = updated;
+  }
+
+  private ServerRecord getServer(UpgradeStepOrBuilder step) {
+    return Objects.requireNonNull(state.findServer(step.getServerId()));
+  }
+}

@@ -1,0 +1,2 @@
+/** Rolling upgrades and rollbacks, which take one maintenance lock per wave. */
+package io.faro.coordinator.upgrade;

@@ -1,0 +1,73 @@
+package io.faro.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.transport.proto.MemberEntry;
+import io.faro.transport.proto.RegisterServerRequest;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class DomainAssignerTest {
+  @Test
+  void smallClusterHasOneDomainPerServerEvenInOneRack() {
+    assertThat(
+            assignDomains(Collections.nCopies(12, "rack")).stream()
+                .map(server -> server.getMember().getDomain()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void domainsAreEqualWithoutRacks() {
+    assertThat(countByDomain(assignDomains(Collections.nCopies(400, ""))).values())
+        .hasSize(20)
+        .containsOnly(20L);
+  }
+
+  @Property(tries = 20, seed = "1")
+  void racksSpanFewDomainsAndDomainsStayBalanced(@ForAll long seed) {
+    List<String> racks =
+        new ArrayList<>(IntStream.range(0, 400).mapToObj(index -> "rack" + index % 40).toList());
+    Collections.shuffle(racks, new Random(seed));
+    List<ServerRecord> servers = assignDomains(racks);
+
+    Collection<Long> sizes = countByDomain(servers).values();
+    assertThat(Collections.max(sizes) - Collections.min(sizes)).isLessThanOrEqualTo(5);
+    long rackDomainPairCount =
+        servers.stream()
+            .map(
+                server -> server.getRegistration().getRack() + "/" + server.getMember().getDomain())
+            .distinct()
+            .count();
+    // Ignoring racks gives about 8 domains for each of the 40 racks.
+    assertThat(rackDomainPairCount).isLessThan(40 * 3);
+  }
+
+  private static List<ServerRecord> assignDomains(List<String> racks) {
+    List<ServerRecord> servers = new ArrayList<>();
+    for (String rack : racks) {
+      servers.add(
+          ServerRecord.newBuilder()
+              .setMember(
+                  MemberEntry.newBuilder().setDomain(DomainAssigner.chooseDomain(servers, rack)))
+              .setRegistration(RegisterServerRequest.newBuilder().setRack(rack))
+              .build());
+    }
+    return servers;
+  }
+
+  private static Map<Integer, Long> countByDomain(List<ServerRecord> servers) {
+    return servers.stream()
+        .collect(
+            Collectors.groupingBy(server -> server.getMember().getDomain(), Collectors.counting()));
+  }
+}
