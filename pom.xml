@@ -22,18 +22,20 @@
     <module>core</module>
     <module>transport</module>
     <module>storage</module>
+    <module>test-support</module>
     <module>server</module>
     <module>coordinator</module>
     <module>client</module>
     <module>spark</module>
     <module>spark-runtime</module>
     <module>cli</module>
-    <module>testing</module>
+    <module>verification</module>
+    <module>benchmark</module>
     <module>spark-jobs</module>
   </modules>
 
   <properties>
-    <revision>0.1.0</revision>
+    <revision>0.2.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The oldest supported Spark, which the plugin is compiled against. -->
@@ -88,7 +90,17 @@
       </dependency>
       <dependency>
         <groupId>io.faro</groupId>
-        <artifactId>faro-testing</artifactId>
+        <artifactId>faro-test-support</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.faro</groupId>
+        <artifactId>faro-verification</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.faro</groupId>
+        <artifactId>faro-benchmark</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -140,11 +152,6 @@
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>
-      </dependency>
-      <dependency>
-        <groupId>org.hdrhistogram</groupId>
-        <artifactId>HdrHistogram</artifactId>
-        <version>2.2.2</version>
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>

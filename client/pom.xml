@@ -22,5 +22,15 @@
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.faro</groupId>
+      <artifactId>faro-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.faro</groupId>
+      <artifactId>faro-server</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

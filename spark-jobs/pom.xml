@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.faro</groupId>
-      <artifactId>faro-testing</artifactId>
+      <artifactId>faro-benchmark</artifactId>
     </dependency>
 
     <!-- Modules that must be packaged before the integration tests run. -->

@@ -1,10 +1,10 @@
 package io.faro.client;
 
-import io.faro.client.driver.LeasedApplication;
-import io.faro.client.read.MissingAttemptSearch;
-import io.faro.client.read.PrefetchingReader;
-import io.faro.client.session.ClientContext;
-import io.faro.client.write.AttemptWriter;
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.driver.LeasedApplication;
+import io.faro.client.internal.read.MissingAttemptSearch;
+import io.faro.client.internal.read.PrefetchingReader;
+import io.faro.client.internal.write.AttemptWriter;
 import io.faro.core.Address;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.config.Configuration;

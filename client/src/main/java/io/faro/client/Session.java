@@ -1,8 +1,8 @@
 package io.faro.client;
 
-import io.faro.client.session.ClientContext;
-import io.faro.client.session.ServerTable;
-import io.faro.client.write.Pusher;
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.write.Pusher;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.auth.Credential;
 import java.time.Duration;

@@ -3,7 +3,8 @@ package io.faro.server;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.Futures;
-import io.faro.server.DrainController.State;
+import io.faro.server.drain.DrainController;
+import io.faro.server.drain.DrainController.State;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;
 import io.faro.storage.ServerIdentity;
@@ -32,7 +33,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   /** In heartbeat intervals. */
   private static final int MAX_FLEET_SAMPLE_AGE = 3;
 
-  private final ServerState state;
+  private final ServerComponents state;
   private final Address address;
   private final DrainController drain;
   private final CompletableFuture<Void> ready;
@@ -45,7 +46,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
 
   /** Creates a handler that completes {@code ready} when a new server has its identity. */
   CoordinatorHandler(
-      ServerState state, Address address, DrainController drain, CompletableFuture<Void> ready) {
+      ServerComponents state,
+      Address address,
+      DrainController drain,
+      CompletableFuture<Void> ready) {
     this.state = state;
     this.address = address;
     this.drain = drain;

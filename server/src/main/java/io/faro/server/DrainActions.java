@@ -1,8 +1,9 @@
 package io.faro.server;
 
 import io.faro.core.placement.ClusterMap;
-import io.faro.server.DrainController.State;
-import io.faro.server.repair.AccountedMapFile;
+import io.faro.server.drain.DrainController;
+import io.faro.server.drain.DrainController.State;
+import io.faro.server.repair.LastRepairedMapFile;
 import io.faro.server.repair.RepairService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,14 +17,14 @@ final class DrainActions implements DrainController.Actions {
   private static final Duration MAP_SAVE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration ACCEPTED_READ_TIMEOUT = Duration.ofSeconds(2);
 
-  private final ServerState state;
-  private final AccountedMapFile mapFile;
+  private final ServerComponents state;
+  private final LastRepairedMapFile mapFile;
   private final Supplier<CompletableFuture<Void>> heartbeatSender;
   private final Runnable onExit;
 
   DrainActions(
-      ServerState state,
-      AccountedMapFile mapFile,
+      ServerComponents state,
+      LastRepairedMapFile mapFile,
       Supplier<CompletableFuture<Void>> heartbeatSender,
       Runnable onExit) {
     this.state = state;

@@ -1,6 +1,7 @@
 package io.faro.server;
 
 import io.faro.core.runtime.Platform;
+import io.faro.server.metrics.ServerMetrics;
 import io.faro.transport.Display;
 import io.faro.transport.http.HttpRoute;
 import io.faro.transport.http.HttpRoute.Response;

@@ -3,9 +3,11 @@ package io.faro.server;
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
-import io.faro.server.ServerState.Recovered;
+import io.faro.server.ServerComponents.Recovered;
+import io.faro.server.drain.DrainController;
 import io.faro.server.flow.ReadProgress;
-import io.faro.server.repair.AccountedMapFile;
+import io.faro.server.metrics.ServerStatus;
+import io.faro.server.repair.LastRepairedMapFile;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocalBlockStore;
 import io.faro.storage.RecoveryResult;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class ShuffleServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShuffleServer.class);
 
-  private final ServerState state;
+  private final ServerComponents state;
   private final Address address;
   private final DrainController drain;
   private final CoordinatorHandler coordinatorHandler;
@@ -75,12 +77,13 @@ public final class ShuffleServer implements AutoCloseable {
     return LocalBlockStore.open(settings.storage(), platform, files, network.getAllocator(), events)
         .thenCompose(
             store -> {
-              AccountedMapFile mapFile = new AccountedMapFile(platform, files, store);
+              LastRepairedMapFile mapFile = new LastRepairedMapFile(platform, files, store);
               return mapFile.load().thenApply(map -> new Recovered(store, events, mapFile, map));
             })
         .thenComposeAsync(
             recovered -> {
-              ServerState state = new ServerState(settings, client, keyRing, loop, recovered);
+              ServerComponents state =
+                  new ServerComponents(settings, client, keyRing, loop, recovered);
               state.setIdentity(state.store.getRecoveryResult().identity());
               return warmUp
                   .apply(state.handlers.service, state.store)
@@ -92,7 +95,7 @@ public final class ShuffleServer implements AutoCloseable {
             loop);
   }
 
-  private ShuffleServer(ServerState state, RpcClient client, AccountedMapFile mapFile) {
+  private ShuffleServer(ServerComponents state, RpcClient client, LastRepairedMapFile mapFile) {
     ServerSettings settings = state.settings;
     EventLoop loop = state.loop;
     this.state = state;

@@ -6,6 +6,8 @@ import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.server.metrics.Counter;
+import io.faro.server.metrics.Counters;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.CreditResponse;

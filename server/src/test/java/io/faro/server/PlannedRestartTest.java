@@ -6,6 +6,8 @@ import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.faro.server.metrics.Counter;
+import io.faro.server.metrics.ServerStatus;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.ClusterMapRequest;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.server.metrics.Counter;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;

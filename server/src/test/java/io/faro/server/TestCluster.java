@@ -7,6 +7,7 @@ import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
+import io.faro.server.metrics.ServerStatus;
 import io.faro.storage.BlockStore;
 import io.faro.storage.StorageSettings;
 import io.faro.transport.Methods;

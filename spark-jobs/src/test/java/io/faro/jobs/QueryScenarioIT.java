@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.faro.testing.bench.FaroBench;
-import io.faro.testing.bench.Json;
+import io.faro.testing.scenario.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

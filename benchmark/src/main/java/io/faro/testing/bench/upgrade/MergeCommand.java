@@ -1,0 +1,53 @@
+package io.faro.testing.bench.upgrade;
+
+import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
+import io.faro.testing.scenario.Json;
+import io.faro.testing.scenario.Report;
+import io.faro.testing.scenario.Scenario;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Combines the shards of one run of {@link UpgradeScenario}. */
+@Command(
+    name = "upgrade-merge",
+    description = "Reports and plots an upgrade run from the --output files of all its shards.")
+public final class MergeCommand extends Scenario {
+  @Parameters(arity = "1..*", paramLabel = "FILE", description = "One recording per shard.")
+  private List<Path> recordingFiles = new ArrayList<>();
+
+  @Option(names = "--plot", description = "A file for the timeline, in SVG.")
+  private Path plotFile = Path.of("upgrade-timeline.svg");
+
+  @Override
+  protected void runScenario(Report report) throws IOException {
+    List<UpgradeRecording> shards = new ArrayList<>();
+    for (Path file : recordingFiles) {
+      shards.add(Json.MAPPER.readValue(file.toFile(), UpgradeRecording.class));
+    }
+    UpgradeRecording recording = shards.stream().reduce(UpgradeRecording::merge).orElseThrow();
+    if (shards.size() < recording.shardCount()) {
+      report.addBrokenPromise(
+          "only " + shards.size() + " of " + recording.shardCount() + " shards have a recording");
+    }
+    reportRecording(recording, report, plotFile);
+  }
+
+  /** Fills {@code report}, and writes {@code plotFile} if the recording includes shard 0. */
+  static void reportRecording(UpgradeRecording recording, Report report, Path plotFile)
+      throws IOException {
+    UpgradeAnalysis analysis = new UpgradeAnalysis(recording);
+    analysis.fillReport(report);
+    Fleet fleet = recording.fleet();
+    if (fleet != null) {
+      TimelinePlot plot = new TimelinePlot(recording.undisturbed(), fleet);
+      Files.writeString(plotFile, plot.renderSvg(analysis.getDelays()));
+      report.put("plot", plotFile.toString());
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.faro.testing.bench.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.faro.testing.bench.FaroBench;
+import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
+import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
+import io.faro.testing.load.JobOutcome;
+import io.faro.testing.load.JobRecord;
+import io.faro.testing.load.TransferStatistics;
+import io.faro.testing.scenario.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MergeCommandTest {
+  private static final Interval UNDISTURBED = new Interval(20_000, 140_000);
+  private static final Interval UPGRADE = new Interval(140_000, 170_000);
+
+  @TempDir private Path directory;
+  private final StringWriter output = new StringWriter();
+
+  @Test
+  void comparesEachJobWithItsLastUndisturbedRun() throws IOException {
+    Path first =
+        writeShard(
+            0,
+            createRun(1, 0, 9),
+            createRun(1, 60, 5.25),
+            createRun(1, 120, 5),
+            createRun(1, 180, 8));
+    Path second =
+        writeShard(1, createRun(2, 30, 10), createRun(2, 90, 10), createRun(2, 150, 10.75));
+
+    assertThat(runMerge(first, second)).isZero();
+
+    JsonNode report = Json.MAPPER.readTree(output.toString());
+    assertThat(report.get("compared_jobs").asInt()).isEqualTo(1);
+    assertThat(report.get("added_delay_p99_s").asDouble()).isEqualTo(0.75);
+    assertThat(report.get("noise_p99_s").asDouble()).isEqualTo(0.25);
+    assertThat(report.get("max_open_map_attempts").asInt()).isEqualTo(20);
+    assertThat(report.get("missed_targets"))
+        .map(JsonNode::asText)
+        .containsExactly("added_delay_p99_s <= 0.5");
+    assertThat(directory.resolve("plot.svg")).content().contains("</svg>");
+  }
+
+  @Test
+  void failedJobBreaksPromise() throws IOException {
+    Path second = writeShard(1, new JobRecord(2, 1000, 150_000, 1, null, "lost"));
+
+    assertThat(runMerge(writeShard(0, createRun(1, 60, 5)), second)).isEqualTo(1);
+    assertThat(output.toString()).contains("\"failed_jobs\":1");
+  }
+
+  @Test
+  void missingShardBreaksPromise() throws IOException {
+    assertThat(runMerge(writeShard(0, createRun(1, 60, 5)))).isEqualTo(1);
+    assertThat(output.toString()).contains("only 1 of 2 shards");
+  }
+
+  private static JobRecord createRun(long seed, long arrivalSecond, double seconds) {
+    JobOutcome outcome = new JobOutcome(0, 0, 1000, new TransferStatistics(0.1, 0, 3, 1, 0));
+    return new JobRecord(seed, 1000, arrivalSecond * 1000, seconds, outcome, null);
+  }
+
+  private Path writeShard(int index, JobRecord... jobs) throws IOException {
+    Fleet fleet = index == 0 ? new Fleet(UPGRADE, null, 0, 1, List.of(UPGRADE), List.of()) : null;
+    Path file = directory.resolve("shard-" + index + ".json");
+    Json.MAPPER.writeValue(
+        file.toFile(),
+        new UpgradeRecording(
+            2,
+            List.of(index),
+            UNDISTURBED,
+            fleet,
+            List.of(jobs),
+            List.of(),
+            new TreeMap<>(Map.of(100L, 10))));
+    return file;
+  }
+
+  private int runMerge(Path... files) {
+    List<String> arguments =
+        new ArrayList<>(List.of("upgrade-merge", "--plot=" + directory.resolve("plot.svg")));
+    for (Path file : files) {
+      arguments.add(file.toString());
+    }
+    return FaroBench.createCommandLine()
+        .setOut(new PrintWriter(output))
+        .execute(arguments.toArray(String[]::new));
+  }
+}

@@ -1,0 +1,75 @@
+package io.faro.testing.endtoend;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.faro.testing.bench.FaroBench;
+import io.faro.testing.scenario.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Short runs of the benchmarks. Their times depend on the machine and are not asserted. */
+class ScenarioIT {
+  private static final String QUICK_START_OPTION = "--server-jvm-option=-XX:TieredStopAtLevel=1";
+
+  @Test
+  void jobMixSurvivesRollingRestart(@TempDir Path directory) throws IOException {
+    Path plotFile = directory.resolve("plot.svg");
+
+    JsonNode report =
+        runScenario(
+            "upgrade",
+            "--servers=3",
+            "--period=3s",
+            "--warm-up=1s",
+            "--jobs-per-s-per-server=2",
+            "--upgrade-timeout=3m",
+            "--plot=" + plotFile);
+
+    assertThat(report.get("restarted_servers").asInt()).isEqualTo(3);
+    assertThat(report.get("disturbed_jobs").asInt()).isPositive();
+    assertThat(plotFile).content().contains("3 servers restarted in 3 waves");
+  }
+
+  @Test
+  void repairLeavesEveryBlockOnTheLastOfThreeServers() throws IOException {
+    JsonNode report =
+        runScenario(
+            "repair",
+            "--servers=3",
+            "--size=4m",
+            "--tasks=24",
+            "--server-option=repair-rate=1m",
+            "--coordinator-option=dead-timeout=3s",
+            QUICK_START_OPTION);
+
+    assertThat(report.get("jobs").asInt()).isEqualTo(1);
+    assertThat(report.get("copied_gb").asDouble()).isBetween(0.002, 0.009);
+  }
+
+  @Test
+  void largeBufferIsReadFromTheServerThatFlushedIt() throws IOException {
+    JsonNode report =
+        runScenario("large-buffer", "--shuffles=1", "--buffer-size=2g", QUICK_START_OPTION);
+
+    assertThat(report.get("jobs").asInt()).isEqualTo(1);
+    assertThat(report.get("dirty_gb").asDouble()).isBetween(0.09, 0.11);
+    assertThat(List.of("flush_gb_per_s", "planned_recovery_s", "crash_recovery_s"))
+        .allSatisfy(name -> assertThat(report.get(name).asDouble()).as(name).isPositive());
+  }
+
+  /** Returns the report of a scenario, after asserting that every job gave the right answer. */
+  private static JsonNode runScenario(String... arguments) throws IOException {
+    StringWriter output = new StringWriter();
+    FaroBench.createCommandLine().setOut(new PrintWriter(output)).execute(arguments);
+    JsonNode report = Json.MAPPER.readTree(output.toString());
+    assertThat(List.of("wrong_answers", "failed_jobs", "recomputed_maps"))
+        .allSatisfy(name -> assertThat(report.get(name).asInt()).as(name).isZero());
+    return report;
+  }
+}

@@ -1,0 +1,98 @@
+package io.faro.client.internal.connection;
+
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.Member;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.Placement;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The candidates of one placement in the current cluster map. Confined to the client's loop. */
+public final class CandidateList {
+  private static final int MAX_LISTS_PER_SERVER = 5;
+
+  /** Fewer than the 12 candidates whose failure makes a holder check its copies. */
+  private static final int SPARE_LIMIT = 8;
+
+  private final ServerTable table;
+  private final GroupPlacement placement;
+  private final Placement message;
+  private List<Member> members = List.of();
+  private long mapVersion = -1;
+  private int splitLevel;
+
+  CandidateList(ServerTable table, GroupPlacement placement) {
+    this.table = table;
+    this.placement = placement;
+    this.message = ProtoConversions.toProto(placement);
+  }
+
+  public GroupPlacement getPlacement() {
+    return placement;
+  }
+
+  public Placement getMessage() {
+    return message;
+  }
+
+  /** Returns the number of candidates, which is the cluster's member count. */
+  public int size() {
+    return table.getClusterMap().getMembers().size();
+  }
+
+  public int getPrimaryCount() {
+    return Math.min(GroupPlacement.PRIMARY_CANDIDATE_COUNT, size());
+  }
+
+  /** Returns how many candidates a writer may use although the primaries have not failed. */
+  public int getSpareLimit() {
+    return Math.min(SPARE_LIMIT, size());
+  }
+
+  /** Repair notices a copy on a server that is reported dead only among the primaries. */
+  public boolean isEligibleSpare(int index) {
+    return index < getPrimaryCount() || !getLink(index).isReportedDead();
+  }
+
+  /**
+   * Returns a candidate. The full order is computed only when the pinned servers do not suffice.
+   */
+  public ServerLink getLink(int index) {
+    ClusterMap clusterMap = table.getClusterMap();
+    if (mapVersion != clusterMap.getVersion()) {
+      mapVersion = clusterMap.getVersion();
+      members = new ArrayList<>(GroupPlacement.PRIMARY_CANDIDATE_COUNT);
+      for (int serverId : placement.pinnedServerIds()) {
+        Member member = clusterMap.findMember(serverId);
+        if (member != null) {
+          members.add(member);
+        }
+      }
+    }
+    if (index >= members.size()) {
+      members = CandidateOrder.compute(table.getApplicationId(), placement, clusterMap);
+    }
+    return table.getLink(members.get(index));
+  }
+
+  /** Returns the level at which this client writes the group. Call it on the level 0 list. */
+  public int getSplitLevel() {
+    return splitLevel;
+  }
+
+  /**
+   * Raises the split level, as far as more lists still balance the load better. Returns whether it
+   * rose.
+   */
+  public boolean raiseSplitLevel(int level) {
+    int previousLevel = splitLevel;
+    while (splitLevel < Math.min(level, GroupPlacement.MAX_SPLIT_LEVEL)
+        && size() > GroupPlacement.PRIMARY_CANDIDATE_COUNT
+        && GroupPlacement.getSlotCount(splitLevel + 1) <= MAX_LISTS_PER_SERVER * size()) {
+      splitLevel++;
+    }
+    return splitLevel > previousLevel;
+  }
+}

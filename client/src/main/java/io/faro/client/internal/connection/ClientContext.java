@@ -1,0 +1,50 @@
+package io.faro.client.internal.connection;
+
+import io.faro.client.ClientListener;
+import io.faro.client.ClientSettings;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.transport.net.Network;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the parts of one client share. */
+public record ClientContext(
+    Platform platform,
+    Network network,
+    EventLoop loop,
+    ClientSettings settings,
+    ClientListener listener,
+    ClientMetrics metrics,
+    long originNanos) {
+  public static ClientContext create(
+      Platform platform,
+      Network network,
+      EventLoop loop,
+      ClientSettings settings,
+      ClientListener listener) {
+    long originNanos = platform.getNanoTime() - Duration.ofDays(2).toNanos();
+    return new ClientContext(
+        platform, network, loop, settings, listener, new ClientMetrics(), originNanos);
+  }
+
+  /** Returns monotonic time on a scale where 0 is older than any timeout. */
+  public long getNanos() {
+    return platform.getNanoTime() - originNanos;
+  }
+
+  public boolean hasElapsed(long startNanos, Duration duration) {
+    return getNanos() - startNanos >= duration.toNanos();
+  }
+
+  /**
+   * Runs {@code callback} in a later task of the loop when {@code future} completes. Unlike with
+   * {@code whenCompleteAsync}, the loop reports what the callback throws.
+   */
+  public <T> void runOnCompletion(
+      CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> callback) {
+    future.whenComplete((result, failure) -> loop.execute(() -> callback.accept(result, failure)));
+  }
+}

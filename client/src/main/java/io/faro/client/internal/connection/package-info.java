@@ -1,0 +1,2 @@
+/** Connections to servers, and their availability. */
+package io.faro.client.internal.connection;

@@ -1,0 +1,134 @@
+package io.faro.client.internal.driver;
+
+import com.google.protobuf.ByteString;
+import io.faro.client.ShuffleSpec;
+import io.faro.core.Durability;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Divides a shuffle into partition groups, and pins each group's first three servers. */
+final class GroupPlanner {
+  private static final long TARGET_GROUP_BYTES = 8 << 20;
+
+  /** More groups would not balance the load further, and would make pushes smaller. */
+  private static final int MAX_GROUPS_PER_SERVER = 3;
+
+  /** What one replica of this shuffle adds to a server's load, whose scale is 0 to 255. */
+  private static final int REPLICA_LOAD = 32;
+
+  /** The reported load of a server that is full, is not serving, or restarts soon. */
+  private static final int MIN_AVOIDED_LOAD = 254;
+
+  private static final int MAX_SAMPLES = 16;
+
+  private final RandomGenerator random;
+  private final List<Member> members;
+  private final List<Member> activeMembers;
+  private final List<Member> preferredMembers;
+  private final int domainCount;
+  private final ByteString reportedLoads;
+  private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
+
+  private GroupPlanner(ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
+    this.random = random;
+    this.members = clusterMap.getMembers();
+    this.activeMembers =
+        members.stream().filter(member -> member.status() == Member.Status.ACTIVE).toList();
+    IntSummaryStatistics domains = members.stream().mapToInt(Member::domain).summaryStatistics();
+    this.domainCount = domains.getMax() - domains.getMin() + 1;
+    this.reportedLoads = reportedLoads;
+    List<Member> unavoided =
+        activeMembers.stream().filter(member -> computeLoad(member) < MIN_AVOIDED_LOAD).toList();
+    // A minority cannot take the load of the others.
+    this.preferredMembers = 2 * unavoided.size() > activeMembers.size() ? unavoided : activeMembers;
+  }
+
+  /**
+   * Returns the pinned server ids of each group.
+   *
+   * @param reportedLoads indexed by server id
+   */
+  static List<List<Integer>> planGroups(
+      ShuffleSpec spec, ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
+    long groupCount =
+        Math.min(
+            Math.min(
+                spec.partitionCount(),
+                (long) MAX_GROUPS_PER_SERVER * clusterMap.getMembers().size()),
+            1 + spec.estimatedBytes() / TARGET_GROUP_BYTES);
+    GroupPlanner planner = new GroupPlanner(clusterMap, reportedLoads, random);
+    List<List<Integer>> groups = new ArrayList<>();
+    while (groups.size() < groupCount) {
+      groups.add(planner.pinServers(spec.durability() == Durability.DISK ? 1 : 2));
+    }
+    return groups;
+  }
+
+  private List<Integer> pinServers(int replicaCount) {
+    List<Member> pinned = new ArrayList<>();
+    while (pinned.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
+      // Upgrades restart the domains in order. If the replicas are many waves apart, one of them
+      // usually keeps a job's blocks in memory until they are read.
+      int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
+      Member selected = selectLessLoaded(preferredMembers, pinned, minDistance);
+      selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, minDistance);
+      selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, 1);
+      selected = selected != null ? selected : selectLessLoaded(members, pinned, 1);
+      if (selected == null) {
+        break;
+      }
+      if (pinned.size() < replicaCount) {
+        replicaCountsByServerId.merge(selected.serverId(), 1, Integer::sum);
+      }
+      pinned.add(selected);
+    }
+    return pinned.stream().map(Member::serverId).toList();
+  }
+
+  /** Returns the better of two random members whose domains are far enough from the pinned ones. */
+  private @Nullable Member selectLessLoaded(
+      List<Member> pool, List<Member> pinned, int minDistance) {
+    Predicate<Member> isEligible =
+        member ->
+            pinned.stream().allMatch(other -> computeDomainDistance(member, other) >= minDistance);
+    Member first = sampleMember(pool, isEligible);
+    if (first == null) {
+      return null;
+    }
+    Member second = sampleMember(pool, isEligible.and(member -> !member.equals(first)));
+    return second != null && computeLoad(second) < computeLoad(first) ? second : first;
+  }
+
+  /** Returns a random eligible member, in constant expected time unless few are eligible. */
+  private @Nullable Member sampleMember(List<Member> pool, Predicate<Member> isEligible) {
+    for (int count = 0; count < Math.min(MAX_SAMPLES, pool.size()); count++) {
+      Member member = pool.get(random.nextInt(pool.size()));
+      if (isEligible.test(member)) {
+        return member;
+      }
+    }
+    List<Member> eligible = pool.stream().filter(isEligible).toList();
+    return eligible.isEmpty() ? null : eligible.get(random.nextInt(eligible.size()));
+  }
+
+  /** The distance is circular, so that every domain has the same number of distant ones. */
+  private int computeDomainDistance(Member first, Member second) {
+    int difference = Math.abs(first.domain() - second.domain());
+    return Math.min(difference, domainCount - difference);
+  }
+
+  private int computeLoad(Member member) {
+    int serverId = member.serverId();
+    int reportedLoad = serverId < reportedLoads.size() ? reportedLoads.byteAt(serverId) & 0xFF : 0;
+    return reportedLoad + REPLICA_LOAD * replicaCountsByServerId.getOrDefault(serverId, 0);
+  }
+}

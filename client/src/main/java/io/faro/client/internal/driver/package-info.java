@@ -1,0 +1,2 @@
+/** An application's lease, and the placement of its shuffles. */
+package io.faro.client.internal.driver;

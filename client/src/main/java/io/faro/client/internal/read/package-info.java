@@ -1,0 +1,2 @@
+/** Locating, fetching and verifying blocks. */
+package io.faro.client.internal.read;

@@ -1,0 +1,123 @@
+package io.faro.client.internal.write;
+
+import io.faro.client.FaroException;
+import io.faro.client.LocationHint;
+import io.faro.client.ShuffleHandle;
+import io.faro.client.WaitCause;
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.connection.WaitRecorder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the unsaved slices of one attempt, between the writing thread and the client's loop.
+ * Thread-safe. Futures are completed outside its lock.
+ */
+final class AttemptProgress {
+  private record Waiter(long maxUnsavedBytes, CompletableFuture<Void> future) {}
+
+  private final ClientContext context;
+  private final WaitRecorder waitRecorder;
+  private final ShuffleHandle handle;
+  private final long attemptId;
+  private final List<Waiter> waiters = new ArrayList<>(1);
+  private volatile long unsavedBytes;
+  private volatile @Nullable FaroException failure;
+  private int locationHint = LocationHint.NONE;
+  private WaitCause waitCause = WaitCause.PUSH;
+  private long waitStartNanos;
+
+  AttemptProgress(ServerTable servers, ShuffleHandle handle, long attemptId) {
+    this.context = servers.getContext();
+    this.waitRecorder = servers.getWaitRecorder();
+    this.handle = handle;
+    this.attemptId = attemptId;
+  }
+
+  ShuffleHandle getHandle() {
+    return handle;
+  }
+
+  long getAttemptId() {
+    return attemptId;
+  }
+
+  long getUnsavedBytes() {
+    return unsavedBytes;
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  synchronized int getLocationHint() {
+    return locationHint;
+  }
+
+  synchronized void addUnsaved(long byteCount) {
+    unsavedBytes += byteCount;
+  }
+
+  synchronized void addLocation(int splitLevel, int candidateIndex) {
+    locationHint = LocationHint.addLocation(locationHint, splitLevel, candidateIndex);
+  }
+
+  /** Records a slice that was saved or dropped, and what delayed it. */
+  void removeUnsaved(long byteCount, WaitCause cause) {
+    List<Waiter> satisfied = new ArrayList<>();
+    synchronized (this) {
+      unsavedBytes -= byteCount;
+      waitCause = cause.compareTo(waitCause) > 0 ? cause : waitCause;
+      waiters.removeIf(waiter -> unsavedBytes <= waiter.maxUnsavedBytes() && satisfied.add(waiter));
+      if (!satisfied.isEmpty() && waiters.isEmpty()) {
+        recordWait();
+      }
+    }
+    satisfied.forEach(waiter -> waiter.future().complete(null));
+  }
+
+  /** Returns a future that completes when at most {@code maxUnsavedBytes} are unsaved. */
+  synchronized CompletableFuture<Void> whenUnsavedAtMost(long maxUnsavedBytes) {
+    if (failure != null) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    if (unsavedBytes <= maxUnsavedBytes) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (waiters.isEmpty()) {
+      waitStartNanos = context.getNanos();
+      waitCause = WaitCause.PUSH;
+    }
+    Waiter waiter = new Waiter(maxUnsavedBytes, new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.future();
+  }
+
+  /**
+   * Fails the attempt, unless it has already failed. It must precede dropping any of its slices.
+   */
+  void fail(String problem) {
+    FaroException exception =
+        new FaroException("attempt " + attemptId + " of " + handle + " failed: " + problem);
+    List<Waiter> failedWaiters;
+    synchronized (this) {
+      if (failure != null) {
+        return;
+      }
+      failure = exception;
+      failedWaiters = List.copyOf(waiters);
+      waiters.clear();
+      if (!failedWaiters.isEmpty()) {
+        recordWait();
+      }
+    }
+    failedWaiters.forEach(waiter -> waiter.future().completeExceptionally(exception));
+  }
+
+  private void recordWait() {
+    waitRecorder.addWait(waitCause, context.getNanos() - waitStartNanos);
+  }
+}

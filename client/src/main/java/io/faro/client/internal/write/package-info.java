@@ -1,0 +1,2 @@
+/** Batching and replicated pushing of blocks. */
+package io.faro.client.internal.write;

@@ -1,0 +1,55 @@
+package io.faro.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.Durability;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Reads at servers whose queues are longer than request-timeout and read.timeout. */
+class ReadQueueTest extends ClientTestBase {
+  private static final int READER_COUNT = 150;
+
+  @ParameterizedTest
+  @EnumSource(Durability.class)
+  void waitsInAQueueThatAdvances(Durability durability) {
+    List<RecordedRead> reads = startQueuedReads(durability);
+
+    advanceQueues(Duration.ofSeconds(130));
+    assertThat(reads).noneMatch(read -> read.result.isDone());
+    advanceQueues(Duration.ofMinutes(40));
+
+    reads.forEach(read -> assertComplete(read, Duration.ZERO));
+    assertThat(client.getStatistics().duplicateBlockCount())
+        .as("only the inline blocks of the second locate request")
+        .isLessThan(3L * READER_COUNT);
+  }
+
+  @Test
+  void timesOutOnceTheQueueStops() {
+    List<RecordedRead> reads = startQueuedReads(Durability.DISK);
+    advanceQueues(Duration.ofSeconds(130));
+
+    scheduler.runFor(Duration.ofSeconds(122));
+
+    reads.forEach(read -> awaitFailure(read.result, Duration.ZERO, DataUnavailableException.class));
+  }
+
+  private List<RecordedRead> startQueuedReads(Durability durability) {
+    startCluster(3, durability);
+    commitAttempt(0, 2000);
+    servers.forEach(server -> server.holdsReads = true);
+    return IntStream.range(0, READER_COUNT).mapToObj(index -> startRead(client)).toList();
+  }
+
+  private void advanceQueues(Duration duration) {
+    for (long second = 0; second < duration.toSeconds(); second++) {
+      scheduler.runFor(SECOND);
+      servers.forEach(ScriptedServer::advanceReadQueue);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.faro.server;
+
+import io.faro.core.Address;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
+import io.faro.server.drain.DrainController.State;
+import io.faro.server.metrics.Counter;
+import io.faro.server.metrics.Counters;
+import io.faro.server.metrics.ServerStatus;
+import io.faro.server.push.Forwarder;
+import io.faro.server.repair.LastRepairedMapFile;
+import io.faro.server.repair.RepairService;
+import io.faro.storage.BlockStore;
+import io.faro.storage.ServerIdentity;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.rpc.ConnectionPool;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcServer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The parts of one incarnation, and the identity, cluster map and phase that they share. Confined
+ * to the control loop, except for the final fields and {@link #getIdentity}.
+ */
+final class ServerComponents {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerComponents.class);
+
+  /** What a server has after the recovery of its directories. */
+  record Recovered(
+      BlockStore store, StoreEvents events, LastRepairedMapFile mapFile, ClusterMap accountedMap) {}
+
+  final ServerSettings settings;
+  final EventLoop loop;
+  final BlockStore store;
+  final StoreEvents storeEvents;
+  final long incarnation;
+  final RepairService repair;
+  final RequestHandlers handlers;
+  final RpcServer rpcServer;
+
+  private final Counters counters = new Counters();
+  private final ConnectionPool forwardConnections;
+  private final Forwarder forwarder;
+  private volatile ServerIdentity identity;
+  private ClusterMap clusterMap;
+  private Runnable repairObserver = () -> {};
+  private State drainState = State.RUNNING;
+
+  ServerComponents(
+      ServerSettings settings,
+      RpcClient client,
+      Supplier<KeyRing> keyRing,
+      EventLoop loop,
+      Recovered recovered) {
+    Platform platform = client.platform();
+    this.settings = settings;
+    this.loop = loop;
+    this.store = recovered.store;
+    this.storeEvents = recovered.events;
+    this.incarnation = platform.getRandom().nextLong(1, Long.MAX_VALUE);
+    this.identity = ServerIdentity.UNASSIGNED;
+    this.clusterMap = recovered.accountedMap;
+    this.repair =
+        new RepairService(
+            client,
+            store,
+            new RepairService.Settings(
+                settings.repairBytesPerSecond(), settings.repairBatchBytes()),
+            clusterMap.getVersion() == 0 ? null : clusterMap,
+            byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount),
+            () -> loop.execute(() -> repairObserver.run()));
+    this.forwardConnections = new ConnectionPool(client, loop, Notification.Listener.NONE);
+    this.forwarder = new Forwarder(forwardConnections);
+    this.handlers =
+        new RequestHandlers(platform, settings, incarnation, store, repair, forwarder, counters);
+    handlers.phase.setStartMapVersion(clusterMap.getVersion());
+    this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);
+  }
+
+  /** Opens the port, and returns the bound address. A failure closes every part. */
+  Address listen() {
+    counters.reset();
+    try {
+      return rpcServer.listen(settings.listenAddress());
+    } catch (IOException e) {
+      close();
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Sets what runs when the repair's progress has changed in a way that the coordinator awaits. */
+  void subscribeToRepair(Runnable observer) {
+    repairObserver = observer;
+  }
+
+  ServerIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Sets the identity that the data directories hold, which lets the server answer requests. */
+  void setIdentity(ServerIdentity storedIdentity) {
+    identity = storedIdentity;
+    rpcServer.setIdentity(identity.serverId(), incarnation);
+    setClusterMap(clusterMap);
+  }
+
+  ClusterMap getClusterMap() {
+    return clusterMap;
+  }
+
+  void setClusterMap(ClusterMap map) {
+    clusterMap = map;
+    handlers.setClusterMap(map);
+    forwarder.setClusterMap(map, identity.serverId());
+    // A decommission must stop admitting pushes before its copy can count as complete.
+    updatePhase();
+    repair.updateClusterMap(map, identity.serverId());
+  }
+
+  void setDrainState(State newState) {
+    drainState = newState;
+    updatePhase();
+  }
+
+  /** Announces the phase to every connection if it has changed, and returns whether it has. */
+  boolean updatePhase() {
+    if (!handlers.phase.set(computePhase())) {
+      return false;
+    }
+    rpcServer.broadcast(Methods.PHASE_CHANGED, handlers.phase.toNotice());
+    if (!handlers.phase.acceptsPushes()) {
+      handlers.pushes.revokeCredits();
+    }
+    LOG.info("Phase: {}", handlers.phase.get());
+    return true;
+  }
+
+  ServerStatus computeStatus(boolean coordinatorReachable) {
+    return new ServerStatus(
+        handlers.phase.get(),
+        coordinatorReachable,
+        rpcServer.getSessionCount(),
+        rpcServer.getRefusedCredentialCount(),
+        handlers.pushes.getBudget().getWaiterCount(),
+        handlers.reads.getBudget().getWaiterCount(),
+        handlers.reads.getBudget().getReservedBytes(),
+        getRepairProgress().pendingBytes(),
+        store.getStatistics(),
+        store.listDisks(),
+        handlers.service.getRequestCounts(),
+        counters);
+  }
+
+  /** Returns the repair's progress. While the server is leaving, admitted pushes count as work. */
+  RepairService.Progress getRepairProgress() {
+    // A push reaches the repair's count before it leaves the budget's, hence this order.
+    long admittedBytes = handlers.pushes.getBudget().getReservedBytes();
+    RepairService.Progress progress = repair.getProgress();
+    return progress.leaving()
+        ? new RepairService.Progress(
+            progress.clusterMap(), progress.pendingBytes() + admittedBytes, true)
+        : progress;
+  }
+
+  /** Thread-safe. */
+  void close() {
+    rpcServer.close();
+    forwardConnections.close();
+    repair.close();
+    store.close();
+  }
+
+  private ServerPhase computePhase() {
+    if (drainState == State.EXITING) {
+      return ServerPhase.SERVER_PHASE_RESTARTING;
+    }
+    if (identity.serverId() == 0) {
+      return ServerPhase.SERVER_PHASE_RECOVERING;
+    }
+    Member self = clusterMap.findMember(identity.serverId());
+    boolean decommissioning = self != null && self.status() == Member.Status.DECOMMISSIONING;
+    return drainState != State.RUNNING || decommissioning || handlers.pushes.isOutOfDiskSpace()
+        ? ServerPhase.SERVER_PHASE_DRAINING
+        : ServerPhase.SERVER_PHASE_SERVING;
+  }
+}

@@ -1,0 +1,2 @@
+/** The state machine of a planned stop. */
+package io.faro.server.drain;

@@ -1,0 +1,2 @@
+/** Flow control and detection of hot groups. */
+package io.faro.server.flow;

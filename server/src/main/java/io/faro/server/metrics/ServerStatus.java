@@ -1,0 +1,53 @@
+package io.faro.server.metrics;
+
+import io.faro.storage.DiskStatus;
+import io.faro.storage.StorageStatistics;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.ServerPhase;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/**
+ * A snapshot of a server's gauges.
+ *
+ * @param requestCounts by method name
+ * @param counters live values, not a snapshot
+ */
+public record ServerStatus(
+    ServerPhase phase,
+    boolean coordinatorReachable,
+    int connectionCount,
+    long refusedCredentialCount,
+    int waitingCreditCount,
+    int waitingReadCount,
+    long readBufferUsedBytes,
+    long underReplicatedBytes,
+    StorageStatistics storage,
+    List<DiskStatus> disks,
+    Map<String, Long> requestCounts,
+    Counters counters) {
+  public ServerLoad toLoad() {
+    ServerLoad.Builder load =
+        ServerLoad.newBuilder()
+            .setBufferCapacityBytes(storage.bufferCapacityBytes())
+            .setBufferUsedBytes(storage.bufferUsedBytes())
+            .setDirtyBytes(storage.dirtyBytes())
+            .setPushedBytes(counters.get(Counter.PUSHED_BYTES))
+            .setFetchedBytes(counters.get(Counter.FETCHED_BYTES))
+            .setFlushedBytes(storage.flushedBytes())
+            .setDiskBytesPerSecond(storage.diskBytesPerSecond())
+            .setConnectionCount(connectionCount);
+    for (DiskStatus disk : disks) {
+      load.addDisks(
+          DiskReport.newBuilder()
+              .setPath(disk.directory().toString())
+              .setState(disk.state().name().toLowerCase(Locale.ROOT))
+              .setCapacityBytes(disk.capacityBytes())
+              .setFreeBytes(disk.freeBytes())
+              .setStoredBytes(disk.storedBytes()));
+    }
+    return load.build();
+  }
+}

@@ -1,0 +1,2 @@
+/** Counters and the status that a server reports. */
+package io.faro.server.metrics;

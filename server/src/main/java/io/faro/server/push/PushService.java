@@ -1,0 +1,352 @@
+package io.faro.server.push;
+
+import io.faro.core.DecayingSum;
+import io.faro.core.Durability;
+import io.faro.core.Limits;
+import io.faro.core.runtime.Platform;
+import io.faro.server.flow.CreditTable;
+import io.faro.server.flow.Headroom;
+import io.faro.server.flow.HotGroupDetector;
+import io.faro.server.flow.MemoryBudget;
+import io.faro.server.flow.MemoryBudget.Reservation;
+import io.faro.server.metrics.Counter;
+import io.faro.server.metrics.Counters;
+import io.faro.server.repair.RepairService;
+import io.faro.server.request.ApplicationTable;
+import io.faro.server.request.Failures;
+import io.faro.server.request.PhaseState;
+import io.faro.storage.AppendResult;
+import io.faro.storage.BlockStore;
+import io.faro.storage.Slice;
+import io.faro.storage.StorageException;
+import io.faro.storage.StorageStatistics;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.CreditRequest;
+import io.faro.transport.proto.CreditResponse;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HotGroup;
+import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushResponse;
+import io.faro.transport.proto.PushSlice;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.PayloadReceiver;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.rpc.Session;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Admits pushes, grants credits and appends blocks to the store. Thread-safe. */
+public final class PushService {
+  /** One application may make 8/9 of the buffer dirty; the rest is headroom for the others. */
+  private static final int SHARE_FACTOR = 8;
+
+  /** One part in this many of the buffer is kept for redirected pushes and small applications. */
+  private static final int RESERVE_DIVISOR = 10;
+
+  private static final Duration MAX_CREDIT_WAIT = Duration.ofSeconds(10);
+  private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
+
+  /** Twice the period of the writers' windows. */
+  private static final Duration FILLING_PERIOD = Duration.ofMillis(400);
+
+  private final Platform platform;
+  private final BlockStore store;
+  private final PhaseState phase;
+  private final ApplicationTable applications;
+  private final HotGroupDetector hotGroups;
+  private final RepairService repair;
+  private final Forwarder forwarder;
+  private final Counters counters;
+  private final Headroom headroom;
+  private final MemoryBudget budget;
+  private final CreditTable credits;
+  private final BufferPool pool = new BufferPool();
+  private final DecayingSum recentBytes = new DecayingSum(FILLING_PERIOD);
+  private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
+  private int admittedPushCount;
+
+  public PushService(
+      Platform platform,
+      BlockStore store,
+      PhaseState phase,
+      ApplicationTable applications,
+      HotGroupDetector hotGroups,
+      RepairService repair,
+      Forwarder forwarder,
+      Counters counters) {
+    this.platform = platform;
+    this.store = store;
+    this.phase = phase;
+    this.applications = applications;
+    this.hotGroups = hotGroups;
+    this.repair = repair;
+    this.forwarder = forwarder;
+    this.counters = counters;
+    this.headroom =
+        new Headroom(SHARE_FACTOR, store.getStatistics().bufferCapacityBytes() / RESERVE_DIVISOR);
+    this.budget = new MemoryBudget(platform, pool, headroom, MAX_CREDIT_WAIT);
+    this.credits = new CreditTable(platform, CREDIT_LIFETIME);
+  }
+
+  /** Reserves space for a push whose header has arrived, or throws to have it discarded. */
+  public PayloadReceiver admitPush(Call<PushRequest, PushResponse> call, int payloadLength) {
+    PushRequest request = call.getRequest();
+    Reservation reservation = credits.redeem(call.getSession().getId(), request.getCreditId());
+    startPush();
+    try {
+      applications.authorizeWrite(call, request.getApplicationId());
+      if (!phase.acceptsPushes()) {
+        counters.add(Counter.SPLIT_PUSHES, 1);
+        throw phase.newRejection();
+      }
+      List<Slice> slices = parseSlices(request, payloadLength);
+      if (reservation != null && !reservation.covers(request.getApplicationId(), payloadLength)) {
+        reservation.release();
+        reservation = null;
+      }
+      if (reservation == null) {
+        reservation =
+            budget.tryReserve(request.getApplicationId(), payloadLength, request.getRedirected());
+      }
+      if (reservation == null) {
+        throw newNoCreditException(payloadLength);
+      }
+      return new AdmittedPush(call, slices, reservation);
+    } catch (RuntimeException e) {
+      if (reservation != null) {
+        reservation.release();
+      }
+      finishPush();
+      throw e;
+    }
+  }
+
+  public void acquireCredit(Call<CreditRequest, CreditResponse> call) {
+    CreditRequest request = call.getRequest();
+    applications.authorizeWrite(call, request.getApplicationId());
+    if (request.getByteCount() <= 0 || request.getByteCount() > Limits.MAX_PUSH_BYTES) {
+      throw new IllegalArgumentException(
+          "byte_count " + request.getByteCount() + " is not from 1 to " + Limits.MAX_PUSH_BYTES);
+    }
+    if (!phase.acceptsPushes()) {
+      throw phase.newRejection();
+    }
+    Session session = call.getSession();
+    long applicationId = request.getApplicationId();
+    CompletableFuture<Reservation> reserved =
+        ApplicationTable.isFromApplication(call)
+            ? budget.reserve(
+                applicationId, request.getByteCount(), request.getRedirected(), 0, session::isOpen)
+            : budget.reserveForRepair(applicationId, request.getByteCount(), session::isOpen);
+    reserved.whenComplete(
+        (reservation, failure) -> {
+          if (failure == null) {
+            long creditId = credits.grant(session.getId(), reservation);
+            call.respond(CreditResponse.newBuilder().setCreditId(creditId).build());
+          } else if (phase.acceptsPushes()) {
+            call.respond(CreditResponse.getDefaultInstance());
+          } else {
+            call.fail(phase.newRejection());
+          }
+        });
+  }
+
+  /** Withdraws the credits and credit requests, after the phase has stopped accepting pushes. */
+  public void revokeCredits() {
+    budget.failAllWaiters(phase.newRejection());
+    credits.releaseAll();
+  }
+
+  /** Returns a future that completes when no admitted push waits for its payload. */
+  public synchronized CompletableFuture<Void> getIdleFuture() {
+    if (admittedPushCount > 0 && idle.isDone()) {
+      idle = new CompletableFuture<>();
+    }
+    return idle;
+  }
+
+  public void expireCredits() {
+    counters.add(Counter.EXPIRED_CREDITS, credits.releaseExpired());
+    budget.expireWaiters();
+  }
+
+  /** Returns whether disk space, not the buffer, keeps a large push from being admitted. */
+  public boolean isOutOfDiskSpace() {
+    StorageStatistics statistics = store.getStatistics();
+    long capacityBytes = statistics.bufferCapacityBytes();
+    long freeBytes = statistics.availableBytes() + statistics.reservedBytes();
+    long neededBytes =
+        Math.min(Limits.MAX_PUSH_BYTES, capacityBytes / 4)
+            + headroom.getRequiredFreeBytes(statistics.dirtyBytes(), false, 0);
+    return !statistics.writable()
+        || (freeBytes + statistics.dirtyBytes() < capacityBytes && freeBytes < neededBytes);
+  }
+
+  public MemoryBudget getBudget() {
+    return budget;
+  }
+
+  private synchronized void startPush() {
+    admittedPushCount++;
+  }
+
+  private void finishPush() {
+    CompletableFuture<Void> reachedIdle;
+    synchronized (this) {
+      if (--admittedPushCount > 0) {
+        return;
+      }
+      reachedIdle = idle;
+    }
+    reachedIdle.complete(null);
+  }
+
+  private RpcException newNoCreditException(int payloadLength) {
+    counters.add(Counter.NO_CREDIT_PUSHES, 1);
+    return new RpcException(
+        ErrorCode.ERROR_CODE_NO_CREDIT, "no buffer space for " + payloadLength + " bytes");
+  }
+
+  private static List<Slice> parseSlices(PushRequest request, int payloadLength) {
+    List<Slice> slices = new ArrayList<>(request.getSlicesCount());
+    long totalBytes = 0;
+    for (PushSlice slice : request.getSlicesList()) {
+      if (slice.getByteCount() <= 0) {
+        throw new IllegalArgumentException(
+            "slice " + slices.size() + " has byte_count " + slice.getByteCount());
+      }
+      slices.add(new Slice(ProtoConversions.fromProto(slice.getPlacement()), slice.getByteCount()));
+      totalBytes += slice.getByteCount();
+    }
+    if (totalBytes != payloadLength) {
+      throw new IllegalArgumentException(
+          "the slices have " + totalBytes + " bytes, and the payload has " + payloadLength);
+    }
+    return slices;
+  }
+
+  /** The buffer space that is neither dirty nor promised. */
+  private final class BufferPool implements MemoryBudget.Pool {
+    @Override
+    public long getFreeBytes() {
+      // The store's reservations are those of appends in progress, which the budget also counts.
+      StorageStatistics statistics = store.getStatistics();
+      return statistics.availableBytes() + statistics.reservedBytes();
+    }
+
+    @Override
+    public long getUsedBytes(long applicationId) {
+      return store.getDirtyBytes(applicationId);
+    }
+  }
+
+  private final class AdmittedPush implements PayloadReceiver {
+    private final Call<PushRequest, PushResponse> call;
+    private final long applicationId;
+    private final List<Slice> slices;
+    private final Reservation reservation;
+
+    AdmittedPush(
+        Call<PushRequest, PushResponse> call, List<Slice> slices, Reservation reservation) {
+      this.call = call;
+      this.applicationId = call.getRequest().getApplicationId();
+      this.slices = slices;
+      this.reservation = reservation;
+    }
+
+    @Override
+    public void onPayload(ByteBuf payload) {
+      try {
+        AppendResult result = appendPayload(payload);
+        if (call.getRequest().getRedirected()) {
+          result.prioritizeSync().run();
+        }
+        PushResponse.Builder response = recordSlices(result);
+        int byteCount = payload.readableBytes();
+        response.setFilling(
+            recentBytes.add(byteCount, platform.getNanoTime()) > pool.getFreeBytes());
+        // A forward retains the payload, which stays within the budget through the reservation.
+        forwarder
+            .forward(call.getRequest(), payload)
+            .thenCompose(
+                forwarded -> {
+                  reservation.release();
+                  response.mergeFrom(forwarded);
+                  response.setCongested(
+                      !budget.isAvailable(
+                          applicationId, 2L * byteCount, call.getRequest().getRedirected()));
+                  return result.synced();
+                })
+            .whenComplete(
+                (ignored, failure) -> {
+                  if (failure == null) {
+                    call.respond(response.build());
+                  } else {
+                    call.fail(Failures.toRpcException(failure));
+                  }
+                });
+      } catch (RuntimeException e) {
+        reservation.release();
+        call.fail(e);
+      } finally {
+        payload.release();
+        finishPush();
+      }
+    }
+
+    @Override
+    public void onAborted() {
+      reservation.release();
+      finishPush();
+    }
+
+    private AppendResult appendPayload(ByteBuf payload) {
+      int byteCount = payload.readableBytes();
+      if (!store.tryReserve(byteCount)) {
+        throw phase.acceptsPushes() ? newNoCreditException(byteCount) : phase.newRejection();
+      }
+      try {
+        return store.append(
+            applicationId, slices, payload.nioBuffer(), call.getRequest().getSync());
+      } catch (IllegalArgumentException e) {
+        counters.add(Counter.CORRUPT_PUSHES, 1);
+        throw new RpcException(ErrorCode.ERROR_CODE_CORRUPT_BLOCK, String.valueOf(e.getMessage()));
+      } catch (StorageException e) {
+        throw phase.acceptsPushes() ? Failures.toRpcException(e) : phase.newRejection();
+      } finally {
+        store.release(byteCount);
+      }
+    }
+
+    private PushResponse.Builder recordSlices(AppendResult result) {
+      PushResponse.Builder response = PushResponse.newBuilder();
+      boolean hasSingleCopy = false;
+      for (int index = 0; index < slices.size(); index++) {
+        Slice slice = slices.get(index);
+        AppendResult.SliceResult outcome = result.slices().get(index);
+        if (outcome.deleted()) {
+          response.addDeletedSliceIndexes(index);
+          continue;
+        }
+        boolean singleCopy =
+            call.getRequest().getSync() && slice.placement().durability() == Durability.REPLICATED;
+        hasSingleCopy |= singleCopy;
+        counters.add(Counter.PUSHED_BYTES, slice.byteCount());
+        repair.recordAppend(slice, singleCopy);
+        int splitLevel =
+            hotGroups.recordSlice(
+                applicationId, slice.placement(), slice.byteCount(), outcome.groupBytes());
+        if (splitLevel > slice.placement().splitLevel()) {
+          counters.add(Counter.HOT_GROUP_SIGNALS, 1);
+          response.addHotGroups(
+              HotGroup.newBuilder().setSliceIndex(index).setSplitLevel(splitLevel));
+        }
+      }
+      counters.add(Counter.SINGLE_COPY_PUSHES, hasSingleCopy ? 1 : 0);
+      return response;
+    }
+  }
+}

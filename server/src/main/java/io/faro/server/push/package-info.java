@@ -1,0 +1,2 @@
+/** Admission, storage and forwarding of pushed blocks. */
+package io.faro.server.push;

@@ -1,0 +1,2 @@
+/** Locating and fetching stored blocks. */
+package io.faro.server.read;

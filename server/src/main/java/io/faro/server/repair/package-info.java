@@ -1,0 +1,2 @@
+/** Copying of under-replicated blocks to peers. */
+package io.faro.server.repair;

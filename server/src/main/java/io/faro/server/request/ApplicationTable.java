@@ -1,0 +1,132 @@
+package io.faro.server.request;
+
+import io.faro.core.ShuffleKey;
+import io.faro.storage.BlockStore;
+import io.faro.storage.StoredShuffle;
+import io.faro.transport.auth.Role;
+import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.ShuffleDeletion;
+import io.faro.transport.proto.ShuffleUsage;
+import io.faro.transport.proto.WaitTimes;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.RpcException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Authorizes requests, reports each application's usage and applies its deletions. Thread-safe. */
+public final class ApplicationTable {
+  /** A push of an application that ended earlier is stored, and deleted by the next inventory. */
+  private static final int MAX_ENDED_APPLICATIONS = 10_000;
+
+  /** Bounds the activity records while no coordinator collects them. */
+  private static final int MAX_ACTIVE_APPLICATIONS = 100_000;
+
+  private final BlockStore store;
+  private final Set<Long> endedIds = new LinkedHashSet<>();
+  private Map<Long, WaitTimes> waitTimesByActiveId = new HashMap<>();
+  private volatile Set<Long> overQuotaIds = Set.of();
+
+  public ApplicationTable(BlockStore store) {
+    this.store = store;
+  }
+
+  /** Throws unless {@code call} may access a live {@code applicationId}, and renews its lease. */
+  public synchronized void authorize(Call<?, ?> call, long applicationId) {
+    call.checkAccess(applicationId);
+    if (endedIds.contains(applicationId)) {
+      throw new RpcException(
+          ErrorCode.ERROR_CODE_APPLICATION_ENDED, "application " + applicationId + " has ended");
+    }
+    if (isFromApplication(call) && waitTimesByActiveId.size() < MAX_ACTIVE_APPLICATIONS) {
+      waitTimesByActiveId.putIfAbsent(applicationId, WaitTimes.getDefaultInstance());
+    }
+  }
+
+  /** As {@link #authorize}, and enforces the quota. Repair is exempt from it. */
+  public void authorizeWrite(Call<?, ?> call, long applicationId) {
+    authorize(call, applicationId);
+    if (isFromApplication(call) && overQuotaIds.contains(applicationId)) {
+      throw new RpcException(
+          ErrorCode.ERROR_CODE_QUOTA_EXCEEDED,
+          "application " + applicationId + " stores more than its quota");
+    }
+  }
+
+  /** Adds to the wait times of an application that {@link #authorize} has just accepted. */
+  public synchronized void addWaitTimes(long applicationId, WaitTimes waitTimes) {
+    waitTimesByActiveId.computeIfPresent(
+        applicationId, (id, total) -> sumWaitTimes(total, waitTimes));
+  }
+
+  /** Returns what the store holds, and the activity since the previous inventory. */
+  public Inventory takeInventory() {
+    Map<Long, ApplicationUsage.Builder> usageById = new TreeMap<>();
+    takeActivity()
+        .forEach(
+            (id, times) -> usageById.put(id, newUsage(id).setActive(true).setWaitTimes(times)));
+    for (StoredShuffle stored : store.listShuffles()) {
+      ApplicationUsage.Builder usage =
+          usageById.computeIfAbsent(stored.shuffle().applicationId(), ApplicationTable::newUsage);
+      usage
+          .setStoredBytes(usage.getStoredBytes() + stored.storedBytes())
+          .addShuffles(
+              ShuffleUsage.newBuilder()
+                  .setShuffleId(stored.shuffle().shuffleId())
+                  .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
+    }
+    Inventory.Builder inventory = Inventory.newBuilder();
+    usageById.values().forEach(inventory::addApplications);
+    return inventory.build();
+  }
+
+  /** Applies the coordinator's answer to an inventory. */
+  public void applyOrders(HeartbeatResponse response) {
+    overQuotaIds = Set.copyOf(response.getOverQuotaApplicationIdsList());
+    for (long applicationId : response.getEndedApplicationIdsList()) {
+      markEnded(applicationId);
+      store.deleteApplication(applicationId);
+    }
+    for (ShuffleDeletion deletion : response.getDeletionsList()) {
+      store.deleteShuffle(
+          new ShuffleKey(deletion.getApplicationId(), deletion.getShuffleId()),
+          deletion.getBelowAttemptId());
+    }
+  }
+
+  private synchronized Map<Long, WaitTimes> takeActivity() {
+    Map<Long, WaitTimes> activity = waitTimesByActiveId;
+    waitTimesByActiveId = new HashMap<>();
+    return activity;
+  }
+
+  private synchronized void markEnded(long applicationId) {
+    if (endedIds.add(applicationId) && endedIds.size() > MAX_ENDED_APPLICATIONS) {
+      endedIds.remove(endedIds.iterator().next());
+    }
+  }
+
+  public static boolean isFromApplication(Call<?, ?> call) {
+    return call.getSession().getPrincipal().role() == Role.APPLICATION;
+  }
+
+  private static ApplicationUsage.Builder newUsage(long applicationId) {
+    return ApplicationUsage.newBuilder().setApplicationId(applicationId);
+  }
+
+  private static WaitTimes sumWaitTimes(WaitTimes first, WaitTimes second) {
+    return WaitTimes.newBuilder()
+        .setFlowControlMillis(first.getFlowControlMillis() + second.getFlowControlMillis())
+        .setWriteRedirectMillis(first.getWriteRedirectMillis() + second.getWriteRedirectMillis())
+        .setReadUnavailableMillis(
+            first.getReadUnavailableMillis() + second.getReadUnavailableMillis())
+        .setFetchMillis(first.getFetchMillis() + second.getFetchMillis())
+        .setPushMillis(first.getPushMillis() + second.getPushMillis())
+        .build();
+  }
+}

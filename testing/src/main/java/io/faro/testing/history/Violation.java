@@ -1,9 +1,0 @@
-package io.faro.testing.history;
-
-/** A promise that one job's events contradict. */
-public record Violation(Promise promise, String job, String evidence) {
-  @Override
-  public String toString() {
-    return promise + " in job " + job + ": " + evidence;
-  }
-}

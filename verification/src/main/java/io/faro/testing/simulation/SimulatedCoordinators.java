@@ -1,0 +1,172 @@
+package io.faro.testing.simulation;
+
+import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.coordinator.config.CoordinatorSettings;
+import io.faro.coordinator.leader.CoordinatorService;
+import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.CoordinatorGroup;
+import io.faro.coordinator.state.InitialStates;
+import io.faro.coordinator.state.ReplicatedLog;
+import io.faro.core.Address;
+import io.faro.core.config.Configuration;
+import io.faro.core.runtime.EventLoop;
+import io.faro.testing.support.Scheduler;
+import io.faro.testing.support.SimulatedNetwork;
+import io.faro.testing.support.SimulatedProcess;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.net.Network;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.rpc.RpcServer;
+import io.faro.transport.rpc.RpcService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Three real {@link CoordinatorService}s over a model of the Raft log. A deposed leader learns of
+ * it late, and its appends in flight fail whether or not they were committed.
+ */
+final class SimulatedCoordinators {
+  static final List<Address> ADDRESSES =
+      IntStream.range(0, 3).mapToObj(index -> new Address("coordinator" + index, 1)).toList();
+
+  private static final Duration MIN_COMMIT_TIME = Duration.ofNanos(300_000);
+  private static final Duration MAX_COMMIT_TIME = Duration.ofMillis(30);
+  private static final CoordinatorSettings SETTINGS =
+      CoordinatorSettings.from(Configuration.parse(Map.of(), CoordinatorOptions.ALL));
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final KeyRing keyRing;
+  private final ClusterState committedState = new ClusterState();
+  private final List<Node> nodes = new ArrayList<>();
+  private long term;
+  private int leaderIndex = -1;
+
+  SimulatedCoordinators(Scheduler scheduler, SimulatedNetwork network, KeyRing keyRing) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.keyRing = keyRing;
+    ADDRESSES.forEach(address -> nodes.add(new Node(address)));
+    electLeader();
+  }
+
+  /** Kills every coordinator, until {@link #electLeader}. */
+  void killAll() {
+    term++;
+    leaderIndex = -1;
+    nodes.forEach(node -> node.process.close());
+  }
+
+  /** Restarts dead coordinators, and elects the next one. The old leader is killed or lingers. */
+  void electLeader() {
+    if (leaderIndex >= 0) {
+      Node oldLeader = nodes.get(leaderIndex);
+      long oldTerm = term;
+      if (scheduler.getRandom().nextBoolean()) {
+        oldLeader.process.close();
+      }
+      scheduler.schedule(
+          Duration.ofMillis(scheduler.getRandom().nextInt(3000)),
+          () -> oldLeader.leaderTerm = oldLeader.leaderTerm == oldTerm ? 0 : oldLeader.leaderTerm);
+    }
+    nodes.replaceAll(node -> node.process.isAlive() ? node : new Node(node.address));
+    leaderIndex = (leaderIndex + 1) % nodes.size();
+    nodes.get(leaderIndex).leaderTerm = ++term;
+  }
+
+  private final class Node implements ReplicatedLog, CoordinatorGroup {
+    final Address address;
+    final SimulatedProcess process;
+    final EventLoop raftLoop;
+    long leaderTerm;
+    long lastCommitNanos;
+
+    Node(Address address) {
+      this.address = address;
+      this.process = new SimulatedProcess(scheduler, address.host());
+      this.raftLoop = process.newEventLoop("raft");
+      Network host = network.attach(process);
+      RpcService service = new RpcService();
+      new CoordinatorService(SETTINGS, process, host, () -> keyRing, this, this).start(service);
+      try {
+        new RpcServer(process, host, () -> keyRing, service).listen(address);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    @Override
+    public long getLeaderTerm() {
+      return leaderTerm;
+    }
+
+    @Override
+    public String getLeaderAddress() {
+      return leaderIndex < 0 ? "" : ADDRESSES.get(leaderIndex).toString();
+    }
+
+    @Override
+    public String describeMissingLeader() {
+      return "no quorum";
+    }
+
+    @Override
+    public StateSnapshot getCommittedState() {
+      return committedState.toSnapshot();
+    }
+
+    @Override
+    public StateSnapshot getInitialState() {
+      return InitialStates.createCluster("simulation", ADDRESSES);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> append(ChangeBatch batch) {
+      CompletableFuture<Boolean> result = new CompletableFuture<>();
+      long appendTerm = leaderTerm;
+      lastCommitNanos =
+          Math.max(lastCommitNanos, scheduler.getNanoTime())
+              + scheduler.drawNanos(MIN_COMMIT_TIME, MAX_COMMIT_TIME);
+      scheduler.scheduleAt(
+          lastCommitNanos,
+          () -> {
+            boolean applied = appendTerm == term && committedState.applyBatch(batch);
+            raftLoop.schedule(
+                MIN_COMMIT_TIME.multipliedBy(scheduler.getRandom().nextInt(50)),
+                () -> {
+                  if (appendTerm == term) {
+                    result.complete(applied);
+                  } else {
+                    result.completeExceptionally(new IOException("no longer the leader"));
+                  }
+                });
+          });
+      return result;
+    }
+
+    // Membership changes and restarts of coordinators belong to Ratis, and real processes test
+    // them. To the upgrade controller the group is empty.
+
+    @Override
+    public List<CoordinatorStatus> listMembers() {
+      return List.of();
+    }
+
+    @Override
+    public void requestMembers(List<String> addresses) {}
+
+    @Override
+    public void requestLeadershipTransfer(String leaderAddress) {}
+
+    @Override
+    public void requestRestart(String memberAddress, long incarnation, String targetVersion) {}
+  }
+}

@@ -1,0 +1,231 @@
+package io.faro.testing.simulation;
+
+import io.faro.testing.history.Impact;
+import io.faro.testing.support.Scheduler;
+import io.faro.testing.support.SimulatedDisks.Condition;
+import io.faro.testing.support.SimulatedProcess;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.AcquireLockRequest;
+import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.ReleaseLockRequest;
+import io.faro.transport.proto.RemoveServerRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+
+/** The faults and operations of a simulation. Each one returns when its cause has ended. */
+final class SimulatedFaults {
+  /**
+   * A kind of fault.
+   *
+   * @param injector takes the target server, which faults of the whole cluster ignore
+   */
+  record Kind(String name, Impact impact, Consumer<SimulatedServer> injector) {}
+
+  /** The slowest planned restart that jobs must tolerate. */
+  private static final int MAX_RESTART_SECONDS = 90;
+
+  private final SimulatedCluster cluster;
+  private final Scheduler scheduler;
+  private final SimulatedUpgrade upgrade;
+
+  SimulatedFaults(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.scheduler = cluster.scheduler;
+    this.upgrade = new SimulatedUpgrade(cluster);
+  }
+
+  List<Kind> listKinds() {
+    return List.of(
+        new Kind("kill", Impact.MASKED, this::killServer),
+        new Kind("power-loss", Impact.MASKED, this::losePower),
+        new Kind("power-loss-in-stop", Impact.MASKED, this::losePowerInStop),
+        new Kind("pause", Impact.MASKED, this::pauseServer),
+        new Kind("partition", Impact.MASKED, this::partitionServer),
+        new Kind("connection-resets", Impact.MASKED, this::resetConnections),
+        new Kind("erased-disks", Impact.ONE_COPY_ERASED, this::eraseDisks),
+        new Kind("old-disks", Impact.ONE_COPY_ERASED, this::rollBackDisks),
+        new Kind("flipped-bits", Impact.ONE_COPY_CORRUPTED, this::flipBits),
+        new Kind("full-disk", Impact.MASKED, server -> breakDisk(server, Condition.FULL)),
+        new Kind("read-only-disk", Impact.MASKED, s -> breakDisk(s, Condition.WRITES_FAIL)),
+        new Kind("failed-disk", Impact.MASKED, s -> breakDisk(s, Condition.ALL_FAILS)),
+        new Kind("hung-disks", Impact.OUTAGE, this::hangDisks),
+        new Kind("stop-many", Impact.OUTAGE, server -> stopMany()),
+        new Kind("erase-all", Impact.ALL_COPIES_ERASED, server -> eraseAll()),
+        new Kind("coordinator-outage", Impact.MASKED, this::stopCoordinators),
+        new Kind("maintenance", Impact.MASKED, this::runMaintenance),
+        new Kind("decommission", Impact.MASKED, this::decommissionServer),
+        new Kind("upgrade", Impact.MASKED, server -> upgrade.run(MAX_RESTART_SECONDS, null)),
+        new Kind("crash-in-upgrade", Impact.OUTAGE, server -> upgrade.run(20, server)));
+  }
+
+  private void killServer(SimulatedServer server) {
+    server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS));
+    server.getProcess().close();
+  }
+
+  /** Cuts the power in one of the next disk operations, and then perhaps in the recovery. */
+  private void losePower(SimulatedServer server) {
+    server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS / 2));
+    for (int count = 1 + cluster.random.nextInt(2); count > 0; count--) {
+      SimulatedProcess process = server.getProcess();
+      server.losePowerAtStep(server.getStepCount() + cluster.random.nextInt(20));
+      if (!scheduler.runUntil(() -> !process.isAlive(), Duration.ofSeconds(2))) {
+        server.losePower();
+      }
+      server.losePowerAtStep(-1);
+      cluster.waitUntil("the restart", () -> server.getProcess().isAlive());
+    }
+  }
+
+  private void losePowerInStop(SimulatedServer server) {
+    server.requestStop();
+    losePower(server);
+  }
+
+  private void pauseServer(SimulatedServer server) {
+    server.getProcess().pause();
+    scheduler.runFor(cluster.drawDuration(MAX_RESTART_SECONDS));
+    server.getProcess().resume();
+  }
+
+  private void hangDisks(SimulatedServer server) {
+    server.getProcess().hangDisks();
+    scheduler.runFor(cluster.drawDuration(60));
+    server.getProcess().resume();
+  }
+
+  /** Cuts one or both directions between the server and everything, executors or coordinators. */
+  private void partitionServer(SimulatedServer server) {
+    String prefix = cluster.draw(List.of("", "executor", "executor0", "coordinator"));
+    BiPredicate<String, String> outbound =
+        (source, target) -> source.equals(server.getName()) && target.startsWith(prefix);
+    BiPredicate<String, String> inbound = (source, target) -> outbound.test(target, source);
+    Runnable heal =
+        cluster.network.partition(cluster.draw(List.of(outbound, inbound, outbound.or(inbound))));
+    scheduler.runFor(cluster.drawDuration(MAX_RESTART_SECONDS));
+    heal.run();
+  }
+
+  private void resetConnections(SimulatedServer server) {
+    for (int count = 0; count < 30; count++) {
+      cluster.network.resetConnections(server.getName());
+      scheduler.runFor(cluster.drawDuration(1));
+    }
+  }
+
+  private void eraseDisks(SimulatedServer server) {
+    server.runAfterNextExit(server.getDisks()::erase);
+    killServer(server);
+  }
+
+  /** Restores the disks of an earlier incarnation's crash or planned stop. */
+  private void rollBackDisks(SimulatedServer server) {
+    server.setRestartDelay(Duration.ofSeconds(1));
+    if (cluster.random.nextBoolean()) {
+      server.requestStop();
+      waitForExit(server);
+    }
+    Runnable restore = server.getDisks().takeSnapshot();
+    scheduler.runFor(Duration.ofSeconds(2).plus(cluster.drawDuration(30)));
+    server.runAfterNextExit(restore);
+    if (cluster.random.nextBoolean()) {
+      server.requestStop();
+      waitForExit(server);
+    } else {
+      killServer(server);
+    }
+  }
+
+  private void flipBits(SimulatedServer server) {
+    server.setRestartDelay(Duration.ofSeconds(1));
+    String suffix = cluster.draw(List.of("", ".segment", ".segment"));
+    int count = 1 + cluster.random.nextInt(60);
+    server.runAfterNextExit(() -> server.getDisks().flipBits(count, suffix));
+    server.requestStop();
+    waitForExit(server);
+  }
+
+  /** Breaks one disk for a while. The operator then mends it and restarts the server. */
+  private void breakDisk(SimulatedServer server, Condition condition) {
+    Path directory = cluster.draw(server.getDirectories());
+    server.getDisks().setCondition(directory, condition);
+    scheduler.runFor(cluster.drawDuration(60));
+    server.getDisks().setCondition(directory, Condition.HEALTHY);
+    server.setRestartDelay(Duration.ofSeconds(1));
+    server.requestStop();
+    waitForExit(server);
+  }
+
+  /** Sends SIGTERM to some or all servers. Each machine loses power right after its exit. */
+  private void stopMany() {
+    double share = cluster.draw(List.of(0.5, 1.0));
+    List<SimulatedServer> servers =
+        cluster.getServers().stream().filter(s -> cluster.random.nextDouble() < share).toList();
+    List<SimulatedProcess> processes = servers.stream().map(SimulatedServer::getProcess).toList();
+    for (SimulatedServer server : servers) {
+      server.setRestartDelay(Duration.ofSeconds(cluster.draw(List.of(1, MAX_RESTART_SECONDS))));
+      server.runAfterNextExit(server.getDisks()::losePower);
+      scheduler.schedule(cluster.drawDuration(3), server::requestStop);
+    }
+    cluster.waitUntil("the exits", () -> processes.stream().noneMatch(SimulatedProcess::isAlive));
+  }
+
+  private void eraseAll() {
+    cluster.getServers().forEach(this::eraseDisks);
+  }
+
+  /** Kills every coordinator, and meanwhile restarts one server. */
+  private void stopCoordinators(SimulatedServer server) {
+    cluster.coordinators.killAll();
+    scheduler.runFor(cluster.drawDuration(30));
+    server.setRestartDelay(cluster.drawDuration(30));
+    server.requestStop();
+    waitForExit(server);
+    scheduler.runFor(cluster.drawDuration(60));
+    cluster.coordinators.electLeader();
+  }
+
+  /** Takes a maintenance lock, and either reboots the machine or withdraws without a restart. */
+  private void runMaintenance(SimulatedServer server) {
+    AcquireLockRequest acquisition =
+        AcquireLockRequest.newBuilder().addServers(server.getName()).build();
+    cluster.pollUntilClear(
+        () -> cluster.call(AdminMethods.ACQUIRE_LOCK, acquisition).getWaitingReason());
+    scheduler.runFor(cluster.drawDuration(20));
+    if (cluster.random.nextBoolean()) {
+      server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS));
+      server.runAfterNextExit(server.getDisks()::losePower);
+      server.requestStop();
+      waitForExit(server);
+    }
+    ReleaseLockRequest release =
+        ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
+    cluster.pollUntilClear(
+        () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
+  }
+
+  /** Adds a server, and then decommissions and removes {@code server}. */
+  private void decommissionServer(SimulatedServer server) {
+    cluster.addServer();
+    cluster.waitUntilHealthy();
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(server.getName()).build();
+    cluster.pollUntilClear(
+        () ->
+            cluster.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned()
+                ? ""
+                : server.getName() + " is not decommissioned");
+    cluster.call(
+        AdminMethods.REMOVE_SERVER,
+        RemoveServerRequest.newBuilder().setServer(server.getName()).build());
+    cluster.waitUntil("the removed server's exit", server::isRemoved);
+  }
+
+  private void waitForExit(SimulatedServer server) {
+    SimulatedProcess process = server.getProcess();
+    cluster.waitUntil("the exit of " + server.getName(), () -> !process.isAlive());
+  }
+}

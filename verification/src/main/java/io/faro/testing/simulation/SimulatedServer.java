@@ -1,0 +1,164 @@
+package io.faro.testing.simulation;
+
+import io.faro.server.ServerSettings;
+import io.faro.server.ShuffleServer;
+import io.faro.server.Termination;
+import io.faro.testing.support.Scheduler;
+import io.faro.testing.support.SimulatedDisks;
+import io.faro.testing.support.SimulatedNetwork;
+import io.faro.testing.support.SimulatedProcess;
+import io.faro.transport.auth.KeyRing;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A machine with disks and a supervisor, which restarts its real {@link ShuffleServer}. */
+final class SimulatedServer {
+  private static final Logger LOG = LoggerFactory.getLogger(SimulatedServer.class);
+
+  private final Scheduler scheduler;
+  private final SimulatedNetwork network;
+  private final KeyRing keyRing;
+  private final SimulatedDisks disks;
+  private ServerSettings settings;
+  private SimulatedProcess process;
+  private CompletableFuture<ShuffleServer> server = new CompletableFuture<>();
+  private Duration restartDelay = Duration.ofSeconds(1);
+  private @Nullable Runnable afterNextExit;
+  private long stepCount;
+  private long crashStep = -1;
+  private int plannedStopCount;
+  private boolean removed;
+
+  SimulatedServer(
+      Scheduler scheduler, SimulatedNetwork network, KeyRing keyRing, ServerSettings settings) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.keyRing = keyRing;
+    this.settings = settings;
+    this.disks = new SimulatedDisks(scheduler.getRandom());
+    this.process = startProcess();
+  }
+
+  String getName() {
+    return settings.name();
+  }
+
+  String getVersion() {
+    return settings.version();
+  }
+
+  List<Path> getDirectories() {
+    return settings.storage().directories();
+  }
+
+  SimulatedDisks getDisks() {
+    return disks;
+  }
+
+  SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns the number of disk-changing operations of all incarnations. */
+  long getStepCount() {
+    return stepCount;
+  }
+
+  int getPlannedStopCount() {
+    return plannedStopCount;
+  }
+
+  boolean isRemoved() {
+    return removed;
+  }
+
+  boolean isRunning() {
+    return process.isAlive() && server.isDone();
+  }
+
+  void setRestartDelay(Duration delay) {
+    restartDelay = delay;
+  }
+
+  /** Runs {@code task} when the current process has ended, before the next one starts. */
+  void runAfterNextExit(Runnable task) {
+    afterNextExit = task;
+  }
+
+  /** Cuts the power just before step {@code step} of {@link #getStepCount}; -1 cancels it. */
+  void losePowerAtStep(long step) {
+    crashStep = step;
+  }
+
+  void requestStop() {
+    server.thenAccept(ShuffleServer::requestStop);
+  }
+
+  /** Kills the process and drops unsynced writes. Peers hear nothing until the machine is back. */
+  void losePower() {
+    String name = getName();
+    scheduler.schedule(restartDelay, network.partition((source, target) -> source.equals(name)));
+    process.close();
+    disks.losePower();
+  }
+
+  private SimulatedProcess startProcess() {
+    SimulatedProcess newProcess = new SimulatedProcess(scheduler, getName());
+    newProcess.addExitListener(this::onExit);
+    server =
+        ShuffleServer.start(
+            settings,
+            newProcess,
+            network.attach(newProcess),
+            disks.newFileAccess((operation, path) -> beforeStep(newProcess, operation, path)),
+            () -> keyRing);
+    server
+        .thenCompose(ShuffleServer::getTerminationFuture)
+        .whenComplete(
+            (termination, failure) -> {
+              if (newProcess.isAlive()) {
+                onTermination(termination, failure);
+                newProcess.close();
+              }
+            });
+    return newProcess;
+  }
+
+  private void onTermination(@Nullable Termination termination, @Nullable Throwable failure) {
+    if (termination == null) {
+      LOG.warn("The server failed to start: {}", String.valueOf(failure));
+      return;
+    }
+    plannedStopCount++;
+    removed = !termination.refusal().isEmpty();
+    if (!termination.targetVersion().isEmpty()) {
+      settings = settings.withVersion(termination.targetVersion());
+    }
+  }
+
+  private void onExit() {
+    Runnable task = afterNextExit;
+    afterNextExit = null;
+    if (task != null) {
+      scheduler.schedule(Duration.ZERO, task);
+    }
+    if (!removed) {
+      scheduler.schedule(restartDelay, () -> process = startProcess());
+    }
+  }
+
+  private void beforeStep(SimulatedProcess caller, String operation, Path path) {
+    if (caller.isAlive() && stepCount++ == crashStep) {
+      LOG.info("FAULT: power loss before {} of {}", operation, path);
+      losePower();
+    }
+    if (!caller.isAlive()) {
+      throw new SimulatedProcess.KilledError();
+    }
+  }
+}
