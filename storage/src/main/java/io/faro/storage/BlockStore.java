@@ -63,7 +63,8 @@ public interface BlockStore extends AutoCloseable {
    *     its slice's partitions; nothing is stored then
    * @throws StorageException after {@link #stop}
    */
-  AppendResult append(long applicationId, List<Slice> slices, ByteBuffer payload, boolean sync);
+  AppendResult append(
+      long applicationId, List<PayloadSlice> slices, ByteBuffer payload, boolean sync);
 
   /** Returns one page of the readable blocks that match {@code query}. */
   default CompletableFuture<LocateResult> locate(LocateQuery query) {
@@ -105,9 +106,6 @@ public interface BlockStore extends AutoCloseable {
 
   /** Clears the single-copy mark, unless it was set again after {@code group} was listed. */
   void clearSingleCopy(StoredGroup group);
-
-  /** Deletes a group and returns true, unless it was appended to after it was listed. */
-  boolean dropGroup(StoredGroup group);
 
   /**
    * Completes when the blocks appended to {@code shuffle} so far are on disk. Fails if no disk can

@@ -8,7 +8,24 @@ import io.faro.core.block.BlockIndex;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
+import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.catalog.Catalog;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.SegmentTable;
+import io.faro.storage.context.StorageFutures;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.context.StoreLock;
+import io.faro.storage.disk.Disk;
+import io.faro.storage.disk.DiskSet;
 import io.faro.storage.file.FileAccess;
+import io.faro.storage.read.Preloader;
+import io.faro.storage.read.Reader;
+import io.faro.storage.recovery.Recovery;
+import io.faro.storage.write.Appender;
+import io.faro.storage.write.BatchWriter;
+import io.faro.storage.write.Checkpointer;
+import io.faro.storage.write.Compactor;
+import io.faro.storage.write.Flusher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -41,16 +58,17 @@ public final class LocalBlockStore implements BlockStore {
     this.context = context;
     lock = context.lock;
     buffer = new RunBuffer(context);
-    disks = new DiskSet(context, files);
-    BatchWriter writer = new BatchWriter(context, buffer, disks);
+    SegmentTable segments = new SegmentTable(context);
+    disks = new DiskSet(context, files, segments);
+    BatchWriter writer = new BatchWriter(context, buffer, disks, segments);
     flusher = new Flusher(context, buffer, disks, writer);
     catalog = new Catalog(context, this::releaseRun);
-    checkpointer = new Checkpointer(context, catalog, disks, flusher);
-    compactor = new Compactor(context, disks, writer, checkpointer);
+    checkpointer = new Checkpointer(context, catalog, disks, segments, flusher);
+    compactor = new Compactor(context, disks, segments, writer, checkpointer);
     appender = new Appender(context, catalog, buffer, disks, flusher, checkpointer);
     reader = new Reader(context, catalog, buffer, disks);
-    recovery = new Recovery(context, catalog, disks, checkpointer);
-    preloader = new Preloader(context, buffer, disks);
+    recovery = new Recovery(context, catalog, disks, segments, checkpointer);
+    preloader = new Preloader(context, buffer, disks, segments);
   }
 
   /**
@@ -126,7 +144,7 @@ public final class LocalBlockStore implements BlockStore {
     return lock.call(
         () -> {
           if (!checkpointer.allowsAppends() || byteCount > getAvailableBytes()) {
-            flusher.relieve();
+            flusher.flushLargestRuns();
             return false;
           }
           reservedBytes += byteCount;
@@ -145,7 +163,7 @@ public final class LocalBlockStore implements BlockStore {
 
   @Override
   public AppendResult append(
-      long applicationId, List<Slice> slices, ByteBuffer payload, boolean sync) {
+      long applicationId, List<PayloadSlice> slices, ByteBuffer payload, boolean sync) {
     return appender.append(applicationId, slices, payload, sync);
   }
 
@@ -195,15 +213,8 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public boolean dropGroup(StoredGroup group) {
-    boolean dropped = lock.call(() -> catalog.dropGroup(group));
-    context.reportSpaceFreed();
-    return dropped;
-  }
-
-  @Override
   public CompletableFuture<Void> flush(ShuffleKey shuffle) {
-    return callAsync(() -> flusher.flush(run -> run.group.shuffle.key.equals(shuffle)));
+    return callAsync(() -> flusher.flush(run -> run.getGroup().shuffle.key.equals(shuffle)));
   }
 
   @Override

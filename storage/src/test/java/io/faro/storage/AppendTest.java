@@ -22,15 +22,16 @@ class AppendTest extends StoreFixture {
     GroupPlacement group = getPlacement(SHUFFLE);
     ByteBuffer payload = Block.encode(SHUFFLE, Block.listOfAttempt(1, 2, 76));
     GroupPlacement narrowGroup = new GroupPlacement(1, 0, 1, 0, 0, List.of(), Durability.DISK);
-    Slice first = new Slice(group, 100);
+    PayloadSlice first = new PayloadSlice(group, 100);
 
-    assertRejected(payload, "are not all in", first, new Slice(narrowGroup, 100));
+    assertRejected(payload, "are not all in", first, new PayloadSlice(narrowGroup, 100));
     assertRejected(payload, "but the payload has 200", first);
-    assertRejected(payload, "byteCount 101", first, new Slice(group, 101));
-    assertRejected(payload, "byteCount -1", first, new Slice(group, -1));
-    assertRejected(payload, "offset 100", first, new Slice(group, 50), new Slice(group, 50));
+    assertRejected(payload, "byteCount 101", first, new PayloadSlice(group, 101));
+    assertRejected(payload, "byteCount -1", first, new PayloadSlice(group, -1));
     assertRejected(
-        payload, "offset 100", first, new Slice(getPlacement(new ShuffleKey(7, 2)), 100));
+        payload, "offset 100", first, new PayloadSlice(group, 50), new PayloadSlice(group, 50));
+    assertRejected(
+        payload, "offset 100", first, new PayloadSlice(getPlacement(new ShuffleKey(7, 2)), 100));
     assertRejected(payload.put(150, (byte) ~payload.get(150)), "offset 100", first, first);
     assertRejected(Block.encode(SHUFFLE, Block.listOfAttempt(-1, 1, 76)), "attempt ids", first);
     assertThat(store.listShuffles()).isEmpty();
@@ -177,7 +178,7 @@ class AppendTest extends StoreFixture {
     assertThat(store.listGroups().get(0).singleCopy()).isFalse();
   }
 
-  private void assertRejected(ByteBuffer payload, String message, Slice... slices) {
+  private void assertRejected(ByteBuffer payload, String message, PayloadSlice... slices) {
     assertThatThrownBy(() -> store.append(7, List.of(slices), payload, false))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining(message);

@@ -103,17 +103,4 @@ class DeletionTest extends StoreFixture {
     waitUntil(() -> getSegmentBytes() == 0);
     assertThat(store.getStatistics().relocatedBytes()).isZero();
   }
-
-  @Test
-  void dropsAGroupOnlyIfItIsUnchanged() {
-    open();
-    appendAttempts(SHUFFLE, 0, 1);
-    StoredGroup listed = store.listGroups().get(0);
-    appendAttempts(SHUFFLE, 1, 1);
-
-    assertThat(store.dropGroup(listed)).isFalse();
-    assertThat(readAll(SHUFFLE)).hasSize(100);
-    assertThat(store.dropGroup(store.listGroups().get(0))).isTrue();
-    assertThat(readAll(SHUFFLE)).isEmpty();
-  }
 }

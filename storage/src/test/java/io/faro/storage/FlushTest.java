@@ -2,6 +2,7 @@ package io.faro.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.storage.disk.WriteKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

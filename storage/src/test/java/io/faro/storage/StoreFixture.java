@@ -132,7 +132,10 @@ abstract class StoreFixture {
     }
     try {
       return store.append(
-          shuffle.applicationId(), List.of(new Slice(group, payload.limit())), payload, sync);
+          shuffle.applicationId(),
+          List.of(new PayloadSlice(group, payload.limit())),
+          payload,
+          sync);
     } finally {
       store.release(payload.limit());
     }

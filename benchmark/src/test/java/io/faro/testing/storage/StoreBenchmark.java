@@ -12,7 +12,7 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.LocalBlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
-import io.faro.storage.Slice;
+import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageSettings;
 import io.faro.storage.file.LocalFileAccess;
 import io.faro.transport.net.NettyNetwork;
@@ -120,7 +120,7 @@ final class StoreBenchmark implements BlockStore.Listener {
     for (int map = thread; map < mapCount; map += threadCount) {
       for (int partition = 0; partition < partitionCount; ) {
         long startNanos = threads.getCurrentThreadCpuTime();
-        List<Slice> slices = new ArrayList<>();
+        List<PayloadSlice> slices = new ArrayList<>();
         int offset = 0;
         while (partition < partitionCount && offset + blockBytes <= content.length) {
           int start = partition / groupPartitions * groupPartitions;
@@ -132,7 +132,7 @@ final class StoreBenchmark implements BlockStore.Listener {
             checksummer.seal(offset);
           }
           slices.add(
-              new Slice(
+              new PayloadSlice(
                   new GroupPlacement(0, start, end, 0, 0, List.of(), Durability.REPLICATED),
                   offset - sliceOffset));
         }

@@ -17,7 +17,7 @@ import io.faro.server.request.Failures;
 import io.faro.server.request.PhaseState;
 import io.faro.storage.AppendResult;
 import io.faro.storage.BlockStore;
-import io.faro.storage.Slice;
+import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageException;
 import io.faro.storage.StorageStatistics;
 import io.faro.transport.ProtoConversions;
@@ -102,7 +102,7 @@ public final class PushService {
         counters.add(Counter.SPLIT_PUSHES, 1);
         throw phase.newRejection();
       }
-      List<Slice> slices = parseSlices(request, payloadLength);
+      List<PayloadSlice> slices = parseSlices(request, payloadLength);
       if (reservation != null && !reservation.covers(request.getApplicationId(), payloadLength)) {
         reservation.release();
         reservation = null;
@@ -210,15 +210,16 @@ public final class PushService {
         ErrorCode.ERROR_CODE_NO_CREDIT, "no buffer space for " + payloadLength + " bytes");
   }
 
-  private static List<Slice> parseSlices(PushRequest request, int payloadLength) {
-    List<Slice> slices = new ArrayList<>(request.getSlicesCount());
+  private static List<PayloadSlice> parseSlices(PushRequest request, int payloadLength) {
+    List<PayloadSlice> slices = new ArrayList<>(request.getSlicesCount());
     long totalBytes = 0;
     for (PushSlice slice : request.getSlicesList()) {
       if (slice.getByteCount() <= 0) {
         throw new IllegalArgumentException(
             "slice " + slices.size() + " has byte_count " + slice.getByteCount());
       }
-      slices.add(new Slice(ProtoConversions.fromProto(slice.getPlacement()), slice.getByteCount()));
+      slices.add(
+          new PayloadSlice(ProtoConversions.fromProto(slice.getPlacement()), slice.getByteCount()));
       totalBytes += slice.getByteCount();
     }
     if (totalBytes != payloadLength) {
@@ -246,11 +247,11 @@ public final class PushService {
   private final class AdmittedPush implements PayloadReceiver {
     private final Call<PushRequest, PushResponse> call;
     private final long applicationId;
-    private final List<Slice> slices;
+    private final List<PayloadSlice> slices;
     private final Reservation reservation;
 
     AdmittedPush(
-        Call<PushRequest, PushResponse> call, List<Slice> slices, Reservation reservation) {
+        Call<PushRequest, PushResponse> call, List<PayloadSlice> slices, Reservation reservation) {
       this.call = call;
       this.applicationId = call.getRequest().getApplicationId();
       this.slices = slices;
@@ -325,7 +326,7 @@ public final class PushService {
       PushResponse.Builder response = PushResponse.newBuilder();
       boolean hasSingleCopy = false;
       for (int index = 0; index < slices.size(); index++) {
-        Slice slice = slices.get(index);
+        PayloadSlice slice = slices.get(index);
         AppendResult.SliceResult outcome = result.slices().get(index);
         if (outcome.deleted()) {
           response.addDeletedSliceIndexes(index);

@@ -6,7 +6,7 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.server.repair.RepairQueue.Pass;
 import io.faro.storage.BlockStore;
-import io.faro.storage.Slice;
+import io.faro.storage.PayloadSlice;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
@@ -115,7 +115,7 @@ public final class RepairService implements AutoCloseable {
   }
 
   /** Notes a stored slice. It is cheap for the usual slice, which needs no further copy. */
-  public void recordAppend(Slice slice, boolean singleCopy) {
+  public void recordAppend(PayloadSlice slice, boolean singleCopy) {
     boolean needsCopy = singleCopy || leaving;
     if (needsCopy) {
       unscannedBytes.addAndGet(slice.byteCount());

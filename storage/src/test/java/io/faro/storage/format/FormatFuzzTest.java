@@ -109,7 +109,7 @@ class FormatFuzzTest {
     ByteBuffer index = ByteBuffer.wrap(bytes);
     IndexDirectory directory = new IndexDirectory(bytes, SUMMARY.blockCount());
     directory.verify(IndexDirectory.computeChecksum(index, SUMMARY.blockCount()), bytes.length);
-    ChunkDecoder decoder = new ChunkDecoder(directory, SUMMARY);
+    IndexChunkDecoder decoder = new IndexChunkDecoder(directory, SUMMARY);
     for (int chunk = 0; chunk < directory.getChunkCount(); chunk++) {
       int start = directory.getStart(chunk);
       index.putInt(

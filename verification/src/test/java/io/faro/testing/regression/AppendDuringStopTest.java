@@ -11,7 +11,7 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.LocalBlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
-import io.faro.storage.Slice;
+import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageException;
 import io.faro.storage.StorageSettings;
 import io.faro.storage.file.LocalFileAccess;
@@ -82,7 +82,7 @@ class AppendDuringStopTest {
       try {
         store.append(
             SHUFFLE.applicationId(),
-            List.of(new Slice(SingleBlock.PLACEMENT, byteCount)),
+            List.of(new PayloadSlice(SingleBlock.PLACEMENT, byteCount)),
             block,
             false);
         acknowledgedAttemptIds.add(attemptId);

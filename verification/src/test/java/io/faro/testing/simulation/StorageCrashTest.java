@@ -11,7 +11,7 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.LocalBlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
-import io.faro.storage.Slice;
+import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageSettings;
 import io.faro.testing.support.Scheduler;
 import io.faro.testing.support.SimulatedDisks;
@@ -185,7 +185,7 @@ class StorageCrashTest {
           new GroupPlacement(shuffleId, 0, PARTITION_COUNT, 0, 0, List.of(), Durability.DISK);
       appended.addAll(blocks);
       store
-          .append(1, List.of(new Slice(group, payload.limit())), payload, sync)
+          .append(1, List.of(new PayloadSlice(group, payload.limit())), payload, sync)
           .synced()
           .thenRun(() -> durable.addAll(sync ? blocks : List.of()));
     }

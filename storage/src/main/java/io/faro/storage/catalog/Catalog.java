@@ -1,0 +1,193 @@
+package io.faro.storage.catalog;
+
+import io.faro.core.ShuffleKey;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.storage.StoredGroup;
+import io.faro.storage.StoredShuffle;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.format.Checkpoint.Watermark;
+import io.faro.storage.format.RunSummary;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The applications, shuffles, groups and runs of a store. Call it with the store lock held. */
+public final class Catalog {
+  /**
+   * How long a shuffle without blocks keeps its watermark. A later push is stored, and is deleted
+   * again when the inventory lists it.
+   */
+  private static final Duration WATERMARK_RETENTION = Duration.ofHours(1);
+
+  private final StoreContext context;
+  private final Consumer<Run> deletionHandler;
+  private final Map<Long, ApplicationEntry> applications = new TreeMap<>();
+  private long nextRunId = 1;
+  private long version;
+  private long storedBytes;
+
+  /** {@code deletionHandler} takes each deleted run out of the flush queues and the buffer. */
+  public Catalog(StoreContext context, Consumer<Run> deletionHandler) {
+    this.context = context;
+    this.deletionHandler = deletionHandler;
+  }
+
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  public long getDirtyBytes(long applicationId) {
+    ApplicationEntry application = applications.get(applicationId);
+    return application == null ? 0 : application.dirtyBytes;
+  }
+
+  public @Nullable Shuffle findShuffle(ShuffleKey key) {
+    ApplicationEntry application = applications.get(key.applicationId());
+    return application == null ? null : application.shuffles.get(key.shuffleId());
+  }
+
+  public Shuffle getOrCreateShuffle(ShuffleKey key) {
+    ApplicationEntry application =
+        applications.computeIfAbsent(key.applicationId(), id -> new ApplicationEntry());
+    return application.shuffles.computeIfAbsent(
+        key.shuffleId(), id -> new Shuffle(application, key));
+  }
+
+  public Group getOrCreateGroup(Shuffle shuffle, GroupPlacement placement) {
+    return shuffle.groups.computeIfAbsent(placement, key -> new Group(shuffle, placement));
+  }
+
+  public long allocateRunId() {
+    return nextRunId++;
+  }
+
+  /** Keeps {@link #allocateRunId} above the id of a recovered run. */
+  public void reserveRunId(long runId) {
+    nextRunId = Math.max(nextRunId, runId + 1);
+  }
+
+  public Run addRun(long runId, Group group, RunSummary summary) {
+    Run run = new Run(runId, group, summary);
+    group.runs.put(runId, run);
+    addStoredBytes(group, summary.dataBytes());
+    return run;
+  }
+
+  public void growRun(Run run, RunSummary addition) {
+    run.setSummary(run.getSummary().merge(addition));
+    addStoredBytes(run.getGroup(), addition.dataBytes());
+  }
+
+  public void markModified(Group group, boolean singleCopy) {
+    group.version = ++version;
+    if (singleCopy) {
+      group.singleCopyVersion = version;
+    }
+  }
+
+  /** A run with blocks on both sides of the watermark stays, and reads filter it. */
+  public void deleteShuffle(ShuffleKey key, long belowAttemptId) {
+    Shuffle shuffle = getOrCreateShuffle(key);
+    if (belowAttemptId > shuffle.deletedBelowAttemptId) {
+      shuffle.deletedBelowAttemptId = belowAttemptId;
+      shuffle.lastDeletionNanos = context.platform.getNanoTime();
+      for (Run run : shuffle.listRuns()) {
+        if (run.getSummary().maxAttemptId() < belowAttemptId) {
+          deleteRun(run);
+        }
+      }
+    }
+  }
+
+  public void deleteApplication(long applicationId) {
+    ApplicationEntry application = applications.remove(applicationId);
+    if (application != null) {
+      application.shuffles.values().forEach(shuffle -> shuffle.listRuns().forEach(this::deleteRun));
+    }
+  }
+
+  public void clearSingleCopy(StoredGroup snapshot) {
+    Group group = findGroup(snapshot);
+    if (group != null && group.singleCopyVersion <= snapshot.version()) {
+      group.singleCopyVersion = 0;
+    }
+  }
+
+  public void expireWatermarks() {
+    long nowNanos = context.platform.getNanoTime();
+    for (ApplicationEntry application : applications.values()) {
+      application
+          .shuffles
+          .values()
+          .removeIf(
+              shuffle ->
+                  shuffle.groups.isEmpty()
+                      && nowNanos - shuffle.lastDeletionNanos > WATERMARK_RETENTION.toNanos());
+    }
+    applications.values().removeIf(application -> application.shuffles.isEmpty());
+  }
+
+  public List<StoredShuffle> listShuffles() {
+    return streamShuffles()
+        .filter(shuffle -> shuffle.storedBytes > 0 || shuffle.deletedBelowAttemptId > 0)
+        .map(
+            shuffle ->
+                new StoredShuffle(shuffle.key, shuffle.storedBytes, shuffle.deletedBelowAttemptId))
+        .toList();
+  }
+
+  public List<Watermark> listWatermarks() {
+    return streamShuffles()
+        .filter(shuffle -> shuffle.deletedBelowAttemptId > 0)
+        .map(shuffle -> new Watermark(shuffle.key, shuffle.deletedBelowAttemptId))
+        .toList();
+  }
+
+  public List<StoredGroup> listGroups() {
+    return streamShuffles()
+        .flatMap(shuffle -> shuffle.groups.values().stream())
+        .map(
+            group ->
+                new StoredGroup(
+                    group.shuffle.key.applicationId(),
+                    group.placement,
+                    group.storedBytes,
+                    group.singleCopyVersion != 0,
+                    group.version))
+        .toList();
+  }
+
+  private Stream<Shuffle> streamShuffles() {
+    return applications.values().stream()
+        .flatMap(application -> application.shuffles.values().stream());
+  }
+
+  private @Nullable Group findGroup(StoredGroup snapshot) {
+    Shuffle shuffle = findShuffle(snapshot.getShuffle());
+    return shuffle == null ? null : shuffle.groups.get(snapshot.placement());
+  }
+
+  private void deleteRun(Run run) {
+    Group group = run.getGroup();
+    run.markDeleted();
+    group.runs.remove(run.getId());
+    if (group.runs.isEmpty()) {
+      group.shuffle.groups.remove(group.placement);
+    }
+    addStoredBytes(group, -run.getSummary().dataBytes());
+    if (run.getSegment() != null) {
+      run.getSegment().remove(run);
+    }
+    deletionHandler.accept(run);
+  }
+
+  private void addStoredBytes(Group group, long byteCount) {
+    group.storedBytes += byteCount;
+    group.shuffle.storedBytes += byteCount;
+    storedBytes += byteCount;
+  }
+}

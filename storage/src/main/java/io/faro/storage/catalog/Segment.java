@@ -1,0 +1,133 @@
+package io.faro.storage.catalog;
+
+import io.faro.core.ShuffleKey;
+import io.faro.storage.disk.Disk;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** An append-only file of runs. Guarded by the store lock. */
+public final class Segment {
+  private static final String SUFFIX = ".segment";
+  private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}" + Pattern.quote(SUFFIX));
+
+  private final Disk disk;
+  private final long id;
+  private final Path file;
+
+  /** The large shuffle that has this segment to itself, or null. */
+  private final @Nullable ShuffleKey owner;
+
+  private final Set<Run> runs = new LinkedHashSet<>();
+
+  /** The end of the last completed write. It may be read without the lock. */
+  private volatile long length;
+
+  private long liveBytes;
+  private long deadBytes;
+
+  /** The maintenance ticks for which the segment has been mostly dead. */
+  private long mostlyDeadTickCount;
+
+  /** Reads and writes in progress. The file is not deleted while there are any. */
+  private int referenceCount;
+
+  public Segment(Disk disk, long id, @Nullable ShuffleKey owner) {
+    this.disk = disk;
+    this.id = id;
+    this.file = disk.directory.resolve(HexFormat.of().toHexDigits(id) + SUFFIX);
+    this.owner = owner;
+  }
+
+  /** Returns the id of the segment named {@code fileName}, or nothing for any other file. */
+  public static OptionalLong parseId(String fileName) {
+    return NAME.matcher(fileName).matches()
+        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(fileName, 0, 16))
+        : OptionalLong.empty();
+  }
+
+  public Disk getDisk() {
+    return disk;
+  }
+
+  public long getId() {
+    return id;
+  }
+
+  public Path getFile() {
+    return file;
+  }
+
+  public @Nullable ShuffleKey getOwner() {
+    return owner;
+  }
+
+  public Set<Run> getRuns() {
+    return Collections.unmodifiableSet(runs);
+  }
+
+  public long getLength() {
+    return length;
+  }
+
+  public void setLength(long length) {
+    this.length = length;
+  }
+
+  public long getLiveBytes() {
+    return liveBytes;
+  }
+
+  public long getDeadBytes() {
+    return deadBytes;
+  }
+
+  public void addDeadBytes(long byteCount) {
+    deadBytes += byteCount;
+  }
+
+  public long getMostlyDeadTickCount() {
+    return mostlyDeadTickCount;
+  }
+
+  public void setMostlyDeadTickCount(long mostlyDeadTickCount) {
+    this.mostlyDeadTickCount = mostlyDeadTickCount;
+  }
+
+  public void retain() {
+    referenceCount++;
+  }
+
+  public void release() {
+    referenceCount--;
+  }
+
+  public boolean isReferenced() {
+    return referenceCount > 0;
+  }
+
+  /** Records that {@code run} is now at {@code offset} of this segment. */
+  public void add(Run run, long offset) {
+    Segment previous = run.getSegment();
+    if (previous != null) {
+      previous.remove(run);
+    }
+    run.setLocation(this, offset);
+    runs.add(run);
+    liveBytes += run.getRecordBytes();
+    disk.storedBytes += run.getSummary().dataBytes();
+  }
+
+  public void remove(Run run) {
+    run.setLocation(null, 0);
+    runs.remove(run);
+    liveBytes -= run.getRecordBytes();
+    deadBytes += run.getRecordBytes();
+    disk.storedBytes -= run.getSummary().dataBytes();
+  }
+}

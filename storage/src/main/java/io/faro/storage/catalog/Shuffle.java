@@ -1,0 +1,40 @@
+package io.faro.storage.catalog;
+
+import io.faro.core.ShuffleKey;
+import io.faro.core.placement.GroupPlacement;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A shuffle's groups in a store. Guarded by the store lock. */
+public final class Shuffle {
+  public final ApplicationEntry application;
+  public final ShuffleKey key;
+  public final Map<GroupPlacement, Group> groups = new LinkedHashMap<>();
+  public long storedBytes;
+  public long deletedBelowAttemptId;
+  long lastDeletionNanos;
+
+  /** Whether a reader has asked for blocks. */
+  public boolean read;
+
+  public Shuffle(ApplicationEntry application, ShuffleKey key) {
+    this.application = application;
+    this.key = key;
+  }
+
+  public List<Run> listRuns() {
+    return groups.values().stream().flatMap(group -> group.runs.values().stream()).toList();
+  }
+
+  public @Nullable Run findRun(long runId) {
+    for (Group group : groups.values()) {
+      Run run = group.runs.get(runId);
+      if (run != null) {
+        return run;
+      }
+    }
+    return null;
+  }
+}

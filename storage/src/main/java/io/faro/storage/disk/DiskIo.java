@@ -1,0 +1,302 @@
+package io.faro.storage.disk;
+
+import io.faro.core.runtime.Platform;
+import io.faro.storage.StorageException;
+import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.FileAccess.Mode;
+import io.faro.storage.file.FileAccess.OpenFile;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The threads and the monitored file operations of one disk. A disk has its own threads, so that
+ * one that hangs blocks no other. Thread-safe.
+ */
+public final class DiskIo {
+  static final int READ_THREADS = 8;
+
+  /** Work that blocks on the disk. */
+  public interface Operation<T> {
+    T run() throws IOException;
+  }
+
+  /** An operation without a result. */
+  public interface Action {
+    void run() throws IOException;
+  }
+
+  /**
+   * Told on the calling thread when an operation fails for a reason other than a file's content.
+   */
+  interface FailureHandler {
+    void onFailure(IOException failure, boolean writing);
+  }
+
+  /**
+   * Submitted work.
+   *
+   * @param result the outcome, or a failure as soon as the disk hangs or closes
+   * @param finished the outcome once no thread runs the work, which on a hung disk may be never
+   */
+  public record Task<T>(CompletableFuture<T> result, CompletableFuture<T> finished) {}
+
+  private static final class Call {
+    final long startTick;
+    final boolean writing;
+
+    Call(long startTick, boolean writing) {
+      this.writing = writing;
+      this.startTick = startTick;
+    }
+  }
+
+  public final Executor readers;
+  public final Executor writers;
+
+  /** One thread, so that checkpoints, identity files and deletions happen in order. */
+  public final Executor maintenance;
+
+  private final FileAccess files;
+  private final Path directory;
+  private final FailureHandler failureHandler;
+  private final Set<Call> calls = new LinkedHashSet<>();
+  private final Set<Task<?>> pendingTasks = new LinkedHashSet<>();
+  private final Set<Task<?>> stallSensitiveTasks = new LinkedHashSet<>();
+  private long tick;
+  private @Nullable StorageException rejection;
+  private boolean closed;
+
+  DiskIo(Platform platform, FileAccess files, Path directory, FailureHandler failureHandler) {
+    this.files = files;
+    this.directory = directory;
+    this.failureHandler = failureHandler;
+    readers = platform.newBlockingExecutor("disk-read", READ_THREADS);
+    writers = platform.newBlockingExecutor("disk-write", WriteKind.getTotalConcurrency());
+    maintenance = platform.newBlockingExecutor("disk-maintenance", 1);
+  }
+
+  public <T> Task<T> submit(Executor executor, Operation<T> work) {
+    Task<T> task = new Task<>(new CompletableFuture<>(), new CompletableFuture<>());
+    synchronized (this) {
+      if (rejection != null) {
+        task.result.completeExceptionally(rejection);
+        task.finished.completeExceptionally(rejection);
+        return task;
+      }
+      pendingTasks.add(task);
+    }
+    executor.execute(() -> execute(task, work));
+    return task;
+  }
+
+  /** Runs {@code action} on the maintenance thread. */
+  public CompletableFuture<Void> submitMaintenanceTask(Action action) {
+    return submit(maintenance, toOperation(action)).result.thenAccept(ignored -> {});
+  }
+
+  /**
+   * Advances time and returns the age in ticks of the oldest operation in progress. Ticks, unlike
+   * the clock, stop while the process is paused, so a pause is not taken for a hung disk.
+   */
+  synchronized long advanceTick() {
+    tick++;
+    return calls.isEmpty() ? 0 : tick - calls.iterator().next().startTick;
+  }
+
+  /** Lets {@link #detectReadStall} fail the result of {@code task} while it is pending. */
+  public synchronized void failOnReadStall(Task<?> task) {
+    if (pendingTasks.contains(task)) {
+      stallSensitiveTasks.add(task);
+    }
+  }
+
+  /**
+   * Returns an action that fails the tasks given to {@link #failOnReadStall}, if a read in progress
+   * is older than {@code maxAgeTicks}. Those that are still queued then never read the disk.
+   */
+  synchronized Runnable detectReadStall(long maxAgeTicks) {
+    if (calls.stream().noneMatch(call -> !call.writing && tick - call.startTick > maxAgeTicks)) {
+      return () -> {};
+    }
+    StorageException failure =
+        new StorageException(
+            "data directory " + directory + " has a stalled read", new TimeoutException());
+    List<Task<?>> tasks = List.copyOf(stallSensitiveTasks);
+    tasks.forEach(this::removePending);
+    return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
+  }
+
+  /** Rejects work until {@link #accept}, and returns the action that fails the pending results. */
+  synchronized Runnable reject(String reason) {
+    StorageException failure = new StorageException("data directory " + directory + " " + reason);
+    rejection = failure;
+    List<Task<?>> tasks = List.copyOf(pendingTasks);
+    pendingTasks.clear();
+    stallSensitiveTasks.clear();
+    return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
+  }
+
+  /** Returns whether the disk accepts work and has none. */
+  public synchronized boolean isIdle() {
+    return rejection == null && pendingTasks.isEmpty();
+  }
+
+  public synchronized boolean isClosed() {
+    return closed;
+  }
+
+  public synchronized void accept() {
+    rejection = null;
+  }
+
+  /** As {@link #reject}, and also fails the next file operation of the work in progress. */
+  public synchronized Runnable close() {
+    closed = true;
+    return reject("is closed");
+  }
+
+  Closeable lockDirectory() throws IOException {
+    return call(true, () -> files.lockDirectory(directory));
+  }
+
+  public List<String> list() throws IOException {
+    return call(false, () -> files.list(directory));
+  }
+
+  FileAccess.Space getSpace() throws IOException {
+    return call(false, () -> files.getSpace(directory));
+  }
+
+  public void delete(Path file) throws IOException {
+    run(true, () -> files.delete(file));
+  }
+
+  public void syncDirectory() throws IOException {
+    run(true, () -> files.syncDirectory(directory));
+  }
+
+  /** Returns the content of the file {@code name}, or null if it does not exist. */
+  public @Nullable ByteBuffer readFile(String name) throws IOException {
+    try (OpenFile file = open(directory.resolve(name), Mode.READ)) {
+      ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), 1 << 30));
+      file.read(content, 0);
+      return content.flip();
+    } catch (NoSuchFileException e) {
+      return null;
+    }
+  }
+
+  /** Replaces the file {@code name} atomically and durably. */
+  public void replaceFile(String name, ByteBuffer content) throws IOException {
+    Path temporary = directory.resolve(name + ".tmp");
+    delete(temporary);
+    try (OpenFile file = open(temporary, Mode.WRITE)) {
+      file.write(content, 0);
+      file.sync();
+    }
+    run(true, () -> files.rename(temporary, directory.resolve(name)));
+    syncDirectory();
+  }
+
+  public OpenFile open(Path path, Mode mode) throws IOException {
+    boolean writing = mode == Mode.WRITE || mode == Mode.BULK_WRITE;
+    OpenFile file = call(writing, () -> files.open(path, mode));
+    return new OpenFile() {
+      @Override
+      public void read(ByteBuffer destination, long position) throws IOException {
+        run(false, () -> file.read(destination, position));
+      }
+
+      @Override
+      public void write(ByteBuffer source, long position) throws IOException {
+        run(true, () -> file.write(source, position));
+      }
+
+      @Override
+      public void sync() throws IOException {
+        run(true, file::sync);
+      }
+
+      @Override
+      public long getSize() throws IOException {
+        return call(false, file::getSize);
+      }
+
+      @Override
+      public void close() throws IOException {
+        file.close();
+      }
+    };
+  }
+
+  private <T> void execute(Task<T> task, Operation<T> work) {
+    try {
+      if (task.result.isDone()) {
+        throw new IOException("the operation was abandoned");
+      }
+      T value = work.run();
+      removePending(task);
+      task.result.complete(value);
+      task.finished.complete(value);
+    } catch (IOException | RuntimeException | Error e) {
+      StorageException failure =
+          new StorageException("data directory " + directory + ": " + e.getMessage(), e);
+      removePending(task);
+      task.result.completeExceptionally(failure);
+      task.finished.completeExceptionally(failure);
+      if (e instanceof Error error) {
+        throw error;
+      }
+    }
+  }
+
+  private synchronized void removePending(Task<?> task) {
+    pendingTasks.remove(task);
+    stallSensitiveTasks.remove(task);
+  }
+
+  private void run(boolean writing, Action action) throws IOException {
+    call(writing, toOperation(action));
+  }
+
+  private <T> T call(boolean writing, Operation<T> operation) throws IOException {
+    Call call;
+    synchronized (this) {
+      if (closed) {
+        throw new IOException("the store is closed");
+      }
+      call = new Call(tick, writing);
+      calls.add(call);
+    }
+    try {
+      return operation.run();
+    } catch (IOException e) {
+      if (writing || !(e instanceof NoSuchFileException || e instanceof EOFException)) {
+        failureHandler.onFailure(e, writing);
+      }
+      throw e;
+    } finally {
+      synchronized (this) {
+        calls.remove(call);
+      }
+    }
+  }
+
+  private static Operation<Boolean> toOperation(Action action) {
+    return () -> {
+      action.run();
+      return true;
+    };
+  }
+}

@@ -1,0 +1,316 @@
+package io.faro.storage.disk;
+
+import io.faro.storage.ServerIdentity;
+import io.faro.storage.StorageException;
+import io.faro.storage.context.StorageFutures;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.file.DirectoryLockedException;
+import io.faro.storage.file.FileAccess;
+import io.faro.storage.format.CorruptDataException;
+import io.faro.storage.format.IdentityFile;
+import io.faro.storage.format.IdentityFile.DiskEntry;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The disks of a store and their identity files. Call it with the store lock held. */
+public final class DiskSet {
+  /**
+   * A locked directory.
+   *
+   * @param identity null if the identity file is absent or corrupt
+   * @param formatted the directory has an identity file, even a corrupt one
+   */
+  public record Inspection(Disk disk, @Nullable IdentityFile identity, boolean formatted) {}
+
+  private final StoreContext context;
+  private final FileAccess files;
+  private final Disk.Listener listener;
+  private final List<Disk> disks = new ArrayList<>();
+  private ServerIdentity identity = ServerIdentity.UNASSIGNED;
+  private long generation;
+
+  public DiskSet(StoreContext context, FileAccess files, Disk.Listener listener) {
+    this.listener = listener;
+    this.context = context;
+    this.files = files;
+  }
+
+  public List<Disk> getDisks() {
+    return disks;
+  }
+
+  public ServerIdentity getIdentity() {
+    return identity;
+  }
+
+  /** Returns whether a disk that was in use is absent, and was neither replaced nor drained. */
+  public boolean hasMissingDisk() {
+    return disks.stream().anyMatch(disk -> disk.id != 0 && !disk.attached && !disk.draining);
+  }
+
+  public long getAdmissibleBytes() {
+    long byteCount = 0;
+    for (Disk disk : disks) {
+      byteCount += disk.getAdmissibleBytes();
+    }
+    return byteCount;
+  }
+
+  public boolean isAnySuspected() {
+    return disks.stream().anyMatch(Disk::isSuspected);
+  }
+
+  /** Returns whether a group commit is in progress while every writable disk is stalled. */
+  public boolean isSyncStalled() {
+    boolean syncing = false;
+    for (Disk disk : disks) {
+      if (disk.isWritable() && !disk.isStalled()) {
+        return false;
+      }
+      syncing |= disk.activeWrites.contains(WriteKind.SYNC);
+    }
+    return syncing;
+  }
+
+  public long getBytesPerSecond() {
+    long bytesPerSecond = 0;
+    for (Disk disk : disks) {
+      bytesPerSecond += disk.isWritable() ? disk.bandwidth.getBytesPerSecond() : 0;
+    }
+    return bytesPerSecond;
+  }
+
+  public String describe() {
+    return disks.stream()
+        .map(disk -> disk.directory + " is " + disk.getStatus().state())
+        .toList()
+        .toString();
+  }
+
+  /** Records a disk's I/O failure at startup. Any other failure must stop the server. */
+  public static void recordProblem(StorageException failure, List<String> problems) {
+    Throwable cause = failure.getCause();
+    if (cause instanceof DirectoryLockedException
+        || !(cause == null || cause instanceof IOException)) {
+      throw failure;
+    }
+    problems.add(failure.getMessage());
+  }
+
+  public @Nullable Disk find(Path directory) {
+    return disks.stream().filter(disk -> disk.directory.equals(directory)).findAny().orElse(null);
+  }
+
+  public Disk create(Path directory) {
+    Disk disk = new Disk(context, files, directory, listener);
+    disks.add(disk);
+    return disk;
+  }
+
+  public void remove(Disk disk) {
+    disks.remove(disk);
+    disk.close();
+  }
+
+  /**
+   * Locks and identifies the configured directories and those that were added earlier. Returns the
+   * usable disks, and appends to {@code problems} why the others are not.
+   */
+  public CompletableFuture<List<Disk>> open(List<String> problems) {
+    return inspectAll(context.settings.directories(), problems)
+        .thenCompose(configured -> context.lock.call(() -> inspectAdded(configured, problems)))
+        .thenApply(inspections -> context.lock.call(() -> identifyDisks(inspections, problems)));
+  }
+
+  public CompletableFuture<Inspection> inspect(Disk disk) {
+    return disk.io.submit(disk.io.maintenance, () -> readIdentity(disk)).result();
+  }
+
+  /** Gives an inspected disk its id. Throws if it belongs to another server or is a clone. */
+  public void adopt(Inspection inspection) {
+    IdentityFile file = inspection.identity;
+    Disk disk = inspection.disk;
+    if (file == null) {
+      disk.id = context.platform.getRandom().nextLong();
+      disk.identified = true;
+      return;
+    }
+    checkIdentity(new ServerIdentity(file.clusterId(), file.serverId()), disk.directory.toString());
+    for (Disk other : disks) {
+      if (!other.equals(disk) && other.identified && other.id == file.diskId()) {
+        throw new StorageException(
+            "data directories "
+                + other.directory
+                + " and "
+                + disk.directory
+                + " are the same disk");
+      }
+    }
+    disk.id = file.diskId();
+    disk.identified = true;
+    generation = Math.max(generation, file.generation());
+  }
+
+  public CompletableFuture<Void> assignIdentity(ServerIdentity assigned) {
+    if (assigned.clusterId().isEmpty()) {
+      throw new IllegalArgumentException("clusterId is empty");
+    }
+    if (assigned.equals(identity)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    checkIdentity(assigned, "the registration");
+    return writeIdentities();
+  }
+
+  public CompletableFuture<Void> drain(Path directory) {
+    Disk disk = find(directory);
+    if (disk == null) {
+      throw new IllegalArgumentException(directory + " is not a data directory of this server");
+    }
+    long otherBytes = getAdmissibleBytes() - disk.getAdmissibleBytes();
+    if (disk.attached && !disk.draining && otherBytes <= disk.storedBytes) {
+      throw new StorageException(
+          "cannot drain %s: it stores %d bytes, and the other disks have room for %d"
+              .formatted(directory, disk.storedBytes, otherBytes));
+    }
+    disk.draining = true;
+    return writeIdentities();
+  }
+
+  /** Completes when each disk was tried. Fails if none has the new list. */
+  public CompletableFuture<Void> writeIdentities() {
+    generation++;
+    List<DiskEntry> entries = listEntries();
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    for (Disk disk : disks) {
+      if (disk.attached) {
+        ByteBuffer content =
+            new IdentityFile(
+                    identity.clusterId(), identity.serverId(), disk.id, generation, entries)
+                .encode();
+        writes.add(
+            disk.io.submitMaintenanceTask(() -> disk.io.replaceFile(Disk.IDENTITY_FILE, content)));
+      }
+    }
+    return StorageFutures.requireAny(writes);
+  }
+
+  private List<DiskEntry> listEntries() {
+    return disks.stream()
+        .filter(disk -> disk.id != 0)
+        .map(disk -> new DiskEntry(disk.id, disk.directory.toString(), disk.added, disk.draining))
+        .toList();
+  }
+
+  private void checkIdentity(ServerIdentity other, String source) {
+    if (identity.equals(ServerIdentity.UNASSIGNED)) {
+      identity = other;
+    } else if (!other.equals(ServerIdentity.UNASSIGNED) && !other.equals(identity)) {
+      throw new StorageException(
+          "%s is for server %d of cluster %s, but the other data is for server %d of cluster %s"
+              .formatted(
+                  source,
+                  other.serverId(),
+                  other.clusterId(),
+                  identity.serverId(),
+                  identity.clusterId()));
+    }
+  }
+
+  private CompletableFuture<List<Inspection>> inspectAll(
+      List<Path> directories, List<String> problems) {
+    return StorageFutures.collectSuccesses(
+        directories.stream().map(directory -> inspect(create(directory))).toList(),
+        failure -> recordProblem(failure, problems));
+  }
+
+  private CompletableFuture<List<Inspection>> inspectAdded(
+      List<Inspection> configured, List<String> problems) {
+    List<Path> directories =
+        getLatestEntries(configured).stream()
+            .filter(DiskEntry::added)
+            .map(entry -> Path.of(entry.directory()))
+            .filter(directory -> find(directory) == null)
+            .toList();
+    return inspectAll(directories, problems)
+        .thenApply(
+            added -> {
+              List<Inspection> inspections = new ArrayList<>(configured);
+              inspections.addAll(added);
+              return inspections;
+            });
+  }
+
+  private List<Disk> identifyDisks(List<Inspection> inspections, List<String> problems) {
+    List<DiskEntry> entries = getLatestEntries(inspections);
+    Set<Long> foundIds = new HashSet<>();
+    for (Inspection inspection : inspections) {
+      if (inspection.identity != null) {
+        adopt(inspection);
+
+        foundIds.add(inspection.disk.id);
+      }
+    }
+    for (Disk disk : disks) {
+      for (DiskEntry entry : entries) {
+        // A disk is known by its id wherever it is mounted, and by its path if it is absent.
+        if (disk.identified
+            ? entry.diskId() == disk.id
+            : !foundIds.contains(entry.diskId())
+                && entry.directory().equals(disk.directory.toString())) {
+          disk.id = entry.diskId();
+          disk.draining = entry.draining();
+        }
+      }
+      disk.added = !context.settings.directories().contains(disk.directory);
+    }
+    for (Inspection inspection : inspections) {
+      Disk disk = inspection.disk;
+      if (disk.identified) {
+        continue;
+      }
+      if (disk.id == 0) {
+        adopt(inspection);
+      } else if (inspection.formatted) {
+        disk.identified = true;
+      } else if (!disk.draining) {
+        problems.add(
+            "data directory %s has no identity file: mount its disk, or run 'faro disk add'"
+                .formatted(disk.directory));
+      }
+    }
+    List.copyOf(disks).stream()
+        .filter(disk -> !disk.identified && disk.added && disk.draining)
+        .forEach(this::remove);
+    return disks.stream().filter(disk -> disk.identified).toList();
+  }
+
+  private static List<DiskEntry> getLatestEntries(List<Inspection> inspections) {
+    return inspections.stream()
+        .map(Inspection::identity)
+        .filter(Objects::nonNull)
+        .max(Comparator.comparingLong(IdentityFile::generation))
+        .map(IdentityFile::disks)
+        .orElse(List.of());
+  }
+
+  private static Inspection readIdentity(Disk disk) throws IOException {
+    disk.lockDirectory();
+    ByteBuffer content = disk.io.readFile(Disk.IDENTITY_FILE);
+    try {
+      return new Inspection(
+          disk, content == null ? null : IdentityFile.decode(content), content != null);
+    } catch (CorruptDataException e) {
+      return new Inspection(disk, null, true);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package io.faro.storage.read;
+
+import io.faro.core.runtime.Futures;
+import io.faro.storage.buffer.PinnedRun;
+import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.catalog.CorruptionRecorder;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.SegmentFiles;
+import io.faro.storage.context.StorageFutures;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.Disk;
+import io.faro.storage.disk.DiskIo;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pinned runs and the two steps of one read: search the indexes, then load blocks. In each
+ * step, the disks work in parallel while the calling thread handles what is in the buffer or the
+ * index cache. What a failed or hung disk holds is omitted.
+ */
+final class ReadOperation {
+  /** Searches one run, for at most {@code limit} entries. */
+  interface Searcher {
+    Selection search(IndexSearch index, PinnedRun pin, int limit) throws IOException;
+  }
+
+  private record Search(List<Selection> selections, List<PinnedRun> uncachedRuns) {}
+
+  private final StoreContext context;
+  private final RunBuffer buffer;
+  private final RunPartCache cache;
+  private final BlockLoader loader;
+  private final List<PinnedRun> pins = new ArrayList<>();
+  private final boolean failOnStall;
+  private volatile boolean skippedUnavailableRun;
+
+  ReadOperation(
+      StoreContext context,
+      RunBuffer buffer,
+      RunPartCache cache,
+      BlockLoader loader,
+      boolean failOnStall) {
+    this.context = context;
+    this.buffer = buffer;
+    this.cache = cache;
+    this.loader = loader;
+    this.failOnStall = failOnStall;
+  }
+
+  /** Pins those of {@code runs} that are readable. Call it with the store lock held. */
+  List<PinnedRun> pin(List<Run> runs) {
+    List<PinnedRun> added = new ArrayList<>(runs.size());
+    for (Run run : runs) {
+      if (!run.isUnreadable()) {
+        added.add(PinnedRun.pin(run, buffer));
+      } else if (run.isUnavailable()) {
+        skippedUnavailableRun = true;
+      }
+    }
+    pins.addAll(added);
+    return added;
+  }
+
+  /** Returns whether a failed or hung disk has hidden a run. Call it with the store lock held. */
+  boolean hasSkippedUnavailableRun() {
+    return skippedUnavailableRun || pins.stream().anyMatch(pin -> pin.run().isUnavailable());
+  }
+
+  void unpin() {
+    context.lock.run(() -> pins.forEach(pin -> pin.unpin(buffer)));
+  }
+
+  /**
+   * Returns the nonempty selections by run id. Each disk stops after {@code limit} entries, so only
+   * the first {@code limit} entries of the result have no gaps.
+   */
+  CompletableFuture<List<Selection>> search(List<PinnedRun> runs, int limit, Searcher searcher) {
+    return Futures.allOf(runs.stream().map(PinnedRun::indexed).toList())
+        .thenCompose(
+            ignored -> {
+              Search cached = searchRuns(runs, new SegmentFiles(false), limit, searcher);
+              return runByDisk(
+                      cached.uncachedRuns,
+                      PinnedRun::getDisk,
+                      (part, files) -> searchRuns(part, files, limit, searcher),
+                      abandoned -> {})
+                  .thenApply(
+                      parts -> {
+                        List<Selection> selections = cached.selections;
+                        parts.forEach(part -> selections.addAll(part.selections));
+                        selections.sort(
+                            Comparator.comparingLong(selection -> selection.source.run().getId()));
+                        return selections;
+                      });
+            });
+  }
+
+  CompletableFuture<ByteBuf> load(List<Selection> selections, boolean verifyMemory) {
+    return runByDisk(
+            selections.stream().filter(selection -> selection.size() > 0).toList(),
+            selection -> selection.source.getDisk(),
+            (part, files) -> loader.load(part, files, verifyMemory),
+            ByteBuf::release)
+        .thenApply(BlockLoader::concatenate);
+  }
+
+  private Search searchRuns(
+      List<PinnedRun> runs, SegmentFiles files, int limit, Searcher searcher) {
+    List<Selection> selections = new ArrayList<>();
+    List<PinnedRun> uncachedRuns = new ArrayList<>();
+    int remainingCount = limit;
+    for (int index = 0; index < runs.size() && remainingCount > 0; index++) {
+      PinnedRun pin = runs.get(index);
+      try {
+        Selection selection =
+            searcher.search(new IndexSearch(context, cache, files, pin), pin, remainingCount);
+        if (selection.size() > 0) {
+          selections.add(selection);
+          remainingCount -= selection.size();
+        }
+      } catch (SegmentFiles.WouldBlockException e) {
+        uncachedRuns.add(pin);
+      } catch (IOException e) {
+        CorruptionRecorder.markUnreadable(context, pin.run(), pin.segment(), e.toString());
+      }
+    }
+    return new Search(selections, uncachedRuns);
+  }
+
+  /** Applies {@code work} to the items of each disk. {@code discard} gets unused results. */
+  private <I, R> CompletableFuture<List<R>> runByDisk(
+      List<I> items,
+      Function<I, @Nullable Disk> diskOf,
+      BiFunction<List<I>, SegmentFiles, R> work,
+      Consumer<R> discard) {
+    List<I> buffered = new ArrayList<>();
+    Map<Disk, List<I>> stored = new LinkedHashMap<>();
+    for (I item : items) {
+      Disk disk = diskOf.apply(item);
+      (disk == null ? buffered : stored.computeIfAbsent(disk, key -> new ArrayList<>())).add(item);
+    }
+    List<CompletableFuture<R>> results = new ArrayList<>();
+    stored.forEach(
+        (disk, part) -> results.add(submitRead(disk, files -> work.apply(part, files), discard)));
+    if (!buffered.isEmpty()) {
+      results.add(
+          CompletableFuture.completedFuture(buffered)
+              .thenApply(part -> work.apply(part, new SegmentFiles(false))));
+    }
+    return StorageFutures.collectSuccesses(
+        results,
+        failure -> {
+          // Without a cause, the disk hung. Anything else is not about the data, so it must not
+          // look like missing blocks.
+          if (failure.getCause() != null) {
+            results.forEach(result -> result.thenAccept(discard));
+            throw failure;
+          }
+          skippedUnavailableRun = true;
+        });
+  }
+
+  private <R> CompletableFuture<R> submitRead(
+      Disk disk, Function<SegmentFiles, R> work, Consumer<R> discard) {
+    DiskIo.Task<R> task =
+        disk.io.submit(
+            disk.io.readers,
+            () -> {
+              try (SegmentFiles files = new SegmentFiles(true)) {
+                return work.apply(files);
+              }
+            });
+    if (failOnStall) {
+      disk.io.failOnReadStall(task);
+    }
+    return task.result()
+        .whenComplete(
+            (ignored, failure) -> {
+              if (failure != null) {
+                task.finished().thenAccept(discard);
+              }
+            });
+  }
+}

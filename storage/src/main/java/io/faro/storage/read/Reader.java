@@ -1,0 +1,289 @@
+package io.faro.storage.read;
+
+import static java.util.Objects.requireNonNull;
+
+import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.BlockFormat;
+import io.faro.core.block.BlockIndex;
+import io.faro.storage.LocateQuery;
+import io.faro.storage.LocateResult;
+import io.faro.storage.buffer.PinnedRun;
+import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.catalog.Catalog;
+import io.faro.storage.catalog.Group;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.Shuffle;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.DiskSet;
+import io.faro.storage.format.RunSummary;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Answers locates and fetches. Thread-safe. */
+public final class Reader {
+  /** A cursor is a run id, followed by this many bits for the next entry of its index. */
+  private static final int CURSOR_ENTRY_BITS = 21;
+
+  private static final int MAX_PAGE_RUNS = 1024;
+  private static final int MAX_PAGE_ENTRIES = Limits.MAX_FETCH_BLOCKS;
+
+  private final StoreContext context;
+  private final Catalog catalog;
+  private final RunBuffer buffer;
+  private final DiskSet disks;
+  private final RunPartCache cache;
+  private final BlockLoader loader;
+
+  /** Pinned runs, with the deletion watermark at that time. */
+  private record Snapshot(List<PinnedRun> runs, long minAttemptId) {}
+
+  public Reader(StoreContext context, Catalog catalog, RunBuffer buffer, DiskSet disks) {
+    this.context = context;
+    this.catalog = catalog;
+    this.buffer = buffer;
+    this.disks = disks;
+    this.cache = new RunPartCache(context.settings.indexCacheBytes());
+    this.loader = new BlockLoader(context, context.settings.indexCacheBytes());
+  }
+
+  public CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall) {
+    BlockFilter filter = new BlockFilter(query.partitionRanges(), query.attempts());
+    long firstRunId = query.cursor() >>> CURSOR_ENTRY_BITS;
+    int firstEntry = (int) (query.cursor() & ((1 << CURSOR_ENTRY_BITS) - 1));
+    ReadOperation read = new ReadOperation(context, buffer, cache, loader, failOnStall);
+    List<Run> runs = new ArrayList<>();
+    Snapshot snapshot =
+        pinRuns(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
+    // Repair locates without inline blocks, and may do so while maps are writing.
+    if (query.maxInlineBytes() > 0) {
+      context.lock.run(() -> indexOnFirstRead(query.shuffle(), filter.findPartition(0)));
+    }
+    long nextRunId = runs.size() < MAX_PAGE_RUNS ? 0 : runs.get(MAX_PAGE_RUNS - 1).getId() + 1;
+    return read.search(
+            snapshot.runs,
+            MAX_PAGE_ENTRIES,
+            (index, pin, limit) ->
+                index.select(
+                    filter,
+                    snapshot.minAttemptId,
+                    pin.run().getId() == firstRunId ? firstEntry : 0,
+                    limit))
+        .thenCompose(
+            selections ->
+                buildPage(read, selections, query.maxInlineBytes(), nextRunId << CURSOR_ENTRY_BITS))
+        .whenComplete((result, failure) -> read.unpin());
+  }
+
+  public CompletableFuture<ByteBuf> fetch(
+      ShuffleKey key, BlockIndex requests, boolean verifyMemory, boolean failOnStall) {
+    checkFetchSize(requests);
+    Map<Long, int[]> requestsByRun = groupByRun(requests);
+    ReadOperation read = new ReadOperation(context, buffer, cache, loader, failOnStall);
+    Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
+    boolean[] answered = new boolean[requests.size()];
+    return findBlocks(
+            read, hinted, requests, run -> requireNonNull(requestsByRun.get(run.getId())), answered)
+        .thenCompose(found -> findRemaining(read, key, requests, answered, found))
+        .thenCompose(selections -> read.load(selections, verifyMemory))
+        .whenComplete((result, failure) -> read.unpin());
+  }
+
+  private Snapshot pinRuns(
+      ReadOperation read, ShuffleKey key, Function<Shuffle, List<Run>> chooser) {
+    return context.lock.call(
+        () -> {
+          Shuffle shuffle = catalog.findShuffle(key);
+          return shuffle == null
+              ? new Snapshot(List.of(), 0)
+              : new Snapshot(read.pin(chooser.apply(shuffle)), shuffle.deletedBelowAttemptId);
+        });
+  }
+
+  /**
+   * Indexes a shuffle's open runs in the order in which they are usually read: by partition, from
+   * {@code firstPartition} on. Otherwise all readers would wait for each group in turn. Call it
+   * with the store lock held.
+   */
+  private void indexOnFirstRead(ShuffleKey key, int firstPartition) {
+    Shuffle shuffle = catalog.findShuffle(key);
+    if (shuffle != null && !shuffle.read) {
+      shuffle.read = true;
+      buffer.sealInSequence(
+          shuffle.groups.values().stream()
+              .map(group -> group.lastRun)
+              .filter(Objects::nonNull)
+              .sorted(
+                  Comparator.comparingInt(
+                      run ->
+                          Math.floorMod(
+                              run.getSummary().maxPartition() - firstPartition,
+                              Limits.MAX_PARTITIONS)))
+              .toList()
+              .iterator());
+    }
+  }
+
+  /** Fills {@code runs} with the first runs from {@code firstRunId} that may match. */
+  private static List<Run> listPageRuns(
+      Shuffle shuffle, BlockFilter filter, long firstRunId, List<Run> runs) {
+    for (Group group : shuffle.groups.values()) {
+      if (filter.findPartition(group.placement.startPartition()) < group.placement.endPartition()) {
+        int endSize = runs.size() + MAX_PAGE_RUNS;
+        for (Run run : group.runs.tailMap(firstRunId).values()) {
+          if (runs.size() == endSize) {
+            break;
+          }
+          if (filter.mayMatch(run.getSummary())) {
+            runs.add(run);
+          }
+        }
+      }
+    }
+    runs.sort(Comparator.comparingLong(run -> run.getId()));
+    return runs.subList(0, Math.min(runs.size(), MAX_PAGE_RUNS));
+  }
+
+  private CompletableFuture<LocateResult> buildPage(
+      ReadOperation read, List<Selection> selections, int maxInlineBytes, long cursorAfterRuns) {
+    BlockIndex entries = new BlockIndex();
+    List<Selection> inlineSelections = new ArrayList<>();
+    int remainingCount = MAX_PAGE_ENTRIES;
+    int remainingBytes = maxInlineBytes;
+    long cursor = cursorAfterRuns;
+    for (Selection selection : selections) {
+      selection.truncate(remainingCount);
+      remainingCount -= selection.size();
+      int nextEntry = selection.getEntryIndex(selection.size() - 1) + 1;
+      int inlineCount = 0;
+      while (inlineCount < selection.size()
+          && entries.size() == 0
+          && selection.getBlockLength(inlineCount) <= remainingBytes) {
+        remainingBytes -= selection.getBlockLength(inlineCount++);
+      }
+      for (int index = inlineCount; index < selection.size(); index++) {
+        selection.copyEntry(index, entries);
+      }
+      selection.truncate(inlineCount);
+      inlineSelections.add(selection);
+      if (remainingCount == 0) {
+        cursor = selection.source.run().getId() << CURSOR_ENTRY_BITS | nextEntry;
+        break;
+      }
+    }
+    long nextCursor = cursor;
+    return read.load(inlineSelections, false)
+        .thenApply(blocks -> new LocateResult(blocks, entries, nextCursor, isIncomplete(read)));
+  }
+
+  private boolean isIncomplete(ReadOperation read) {
+    return context.lock.call(() -> read.hasSkippedUnavailableRun() || disks.hasMissingDisk());
+  }
+
+  private static List<Run> findRuns(Shuffle shuffle, Map<Long, int[]> requestsByRun) {
+    List<Run> runs = new ArrayList<>();
+    for (long runId : requestsByRun.keySet()) {
+      Run run = shuffle.findRun(runId);
+      if (run != null) {
+        runs.add(run);
+      }
+    }
+    return runs;
+  }
+
+  /** Searches every run for the requests whose run id was stale, as after a crash and a repair. */
+  private CompletableFuture<List<Selection>> findRemaining(
+      ReadOperation read,
+      ShuffleKey key,
+      BlockIndex requests,
+      boolean[] answered,
+      List<Selection> found) {
+    int[] missing = IntStream.range(0, answered.length).filter(index -> !answered[index]).toArray();
+    if (missing.length == 0) {
+      return CompletableFuture.completedFuture(found);
+    }
+    int minPartition = Arrays.stream(missing).map(requests::getPartition).min().orElseThrow();
+    int maxPartition = Arrays.stream(missing).map(requests::getPartition).max().orElseThrow();
+    Snapshot candidates =
+        pinRuns(
+            read,
+            key,
+            shuffle ->
+                shuffle.listRuns().stream()
+                    .filter(run -> run.getSummary().minPartition() <= maxPartition)
+                    .filter(run -> run.getSummary().maxPartition() >= minPartition)
+                    .toList());
+    return findBlocks(read, candidates, requests, run -> missing, answered)
+        .thenApply(
+            selections -> {
+              List<Selection> all = new ArrayList<>(found);
+              all.addAll(selections);
+              return all;
+            });
+  }
+
+  private static CompletableFuture<List<Selection>> findBlocks(
+      ReadOperation read,
+      Snapshot snapshot,
+      BlockIndex requests,
+      Function<Run, int[]> requestsOfRun,
+      boolean[] answered) {
+    return read.search(
+            snapshot.runs,
+            Integer.MAX_VALUE,
+            (index, pin, limit) -> {
+              Selection selection = new Selection(pin);
+              RunSummary summary = pin.run().getSummary();
+              long minAttemptId = Math.max(snapshot.minAttemptId, summary.minAttemptId());
+              for (int request : requestsOfRun.apply(pin.run())) {
+                long attemptId = requests.getAttemptId(request);
+                if (attemptId >= minAttemptId && attemptId <= summary.maxAttemptId()) {
+                  index.find(requests, request, selection);
+                }
+              }
+              return selection;
+            })
+        .thenApply(
+            selections -> {
+              selections.forEach(selection -> selection.claimRequests(answered));
+              return selections;
+            });
+  }
+
+  /** Returns the indexes of each run's requests. A run's requests are usually consecutive. */
+  private static Map<Long, int[]> groupByRun(BlockIndex requests) {
+    Map<Long, IntStream.Builder> builders = new LinkedHashMap<>();
+    for (int index = 0; index < requests.size(); ) {
+      long runId = requests.getRunId(index);
+      IntStream.Builder builder = builders.computeIfAbsent(runId, id -> IntStream.builder());
+      for (; index < requests.size() && requests.getRunId(index) == runId; index++) {
+        builder.accept(index);
+      }
+    }
+    Map<Long, int[]> requestsByRun = new LinkedHashMap<>();
+    builders.forEach((runId, builder) -> requestsByRun.put(runId, builder.build().toArray()));
+    return requestsByRun;
+  }
+
+  private static void checkFetchSize(BlockIndex requests) {
+    long byteCount = 0;
+    for (int index = 0; index < requests.size(); index++) {
+      byteCount += (long) BlockFormat.HEADER_BYTES + requests.getPayloadLength(index);
+    }
+    if (requests.size() > Limits.MAX_FETCH_BLOCKS || byteCount > Limits.MAX_FETCH_BYTES) {
+      throw new IllegalArgumentException(
+          "a fetch of %d blocks and %d bytes exceeds the limit of %d blocks and %d bytes"
+              .formatted(
+                  requests.size(), byteCount, Limits.MAX_FETCH_BLOCKS, Limits.MAX_FETCH_BYTES));
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Locates and fetches: index searches, and block reads from the buffer or a segment. */
+package io.faro.storage.read;

@@ -1,0 +1,182 @@
+package io.faro.storage.recovery;
+
+import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockFormat;
+import io.faro.storage.buffer.PinnedRun;
+import io.faro.storage.catalog.ApplicationEntry;
+import io.faro.storage.catalog.Group;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.Segment;
+import io.faro.storage.catalog.SegmentFiles;
+import io.faro.storage.catalog.Shuffle;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.Disk;
+import io.faro.storage.file.FileAccess.Mode;
+import io.faro.storage.file.FileAccess.OpenFile;
+import io.faro.storage.format.Checkpoint;
+import io.faro.storage.format.Checkpoint.SegmentEntry;
+import io.faro.storage.format.CorruptDataException;
+import io.faro.storage.format.RunDescriptor;
+import io.faro.storage.format.SegmentScanner;
+import io.faro.storage.format.StoredRun;
+import io.faro.storage.read.BlockFilter;
+import io.faro.storage.read.BlockLoader;
+import io.faro.storage.read.IndexSearch;
+import io.faro.storage.read.RunPartCache;
+import io.faro.storage.read.Selection;
+import io.faro.storage.write.Checkpointer;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Reads the state of one disk, on its maintenance thread: its checkpoint, the headers of the runs
+ * written after it, and the blocks of any last batch that is not known to be synced.
+ */
+final class DiskRecovery {
+  private static final BlockFilter ALL_BLOCKS =
+      new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
+
+  /** A run on this disk. */
+  record FoundRun(Segment segment, StoredRun stored, boolean checkpointed) {}
+
+  final Disk disk;
+  final List<Segment> segments = new ArrayList<>();
+  final List<FoundRun> runs = new ArrayList<>();
+  final List<String> problems = new ArrayList<>();
+  Checkpoint checkpoint = Checkpoint.EMPTY;
+
+  /** Every run of the checkpoint lies within an existing segment. */
+  boolean checkpointComplete = true;
+
+  private final StoreContext context;
+  private boolean scanned;
+
+  private DiskRecovery(StoreContext context, Disk disk) {
+    this.context = context;
+    this.disk = disk;
+  }
+
+  static DiskRecovery read(StoreContext context, Disk disk) throws IOException {
+    DiskRecovery recovery = new DiskRecovery(context, disk);
+    recovery.readCheckpoint();
+    recovery.readSegments();
+    return recovery;
+  }
+
+  private void readCheckpoint() {
+    try {
+      ByteBuffer content = disk.io.readFile(Checkpointer.FILE);
+      if (content != null) {
+        checkpoint = Checkpoint.decode(content);
+      }
+    } catch (IOException e) {
+      problems.add("ignoring the checkpoint in " + disk.directory + ": " + e.getMessage());
+    }
+  }
+
+  private void readSegments() throws IOException {
+    Map<Long, SegmentEntry> entries = new LinkedHashMap<>();
+    checkpoint.segments().forEach(entry -> entries.put(entry.segmentId(), entry));
+    for (String name : disk.io.list()) {
+      OptionalLong id = Segment.parseId(name);
+      if (id.isPresent()) {
+        SegmentEntry entry = entries.remove(id.getAsLong());
+        readSegment(entry != null ? entry : new SegmentEntry(id.getAsLong(), 0, List.of()));
+      }
+    }
+    // After a crash, an absent segment was usually deleted or compacted since the checkpoint.
+    long absentCount = entries.values().stream().filter(entry -> !entry.runs().isEmpty()).count();
+    checkpointComplete &= absentCount == 0;
+    if (absentCount > 0 && checkpoint.stoppedIncarnation() != 0) {
+      problems.add(absentCount + " segments are missing from " + disk.directory);
+    }
+    if (scanned) {
+      disk.io.syncDirectory();
+    }
+  }
+
+  private void readSegment(SegmentEntry entry) {
+    Segment segment = new Segment(disk, entry.segmentId(), null);
+    segments.add(segment);
+    segment.setLength(entry.length());
+    long size = Long.MAX_VALUE;
+    try (OpenFile file = disk.io.open(segment.getFile(), Mode.BULK_READ)) {
+      size = file.getSize();
+      if (size > entry.length()) {
+        scanSegment(segment, file, size);
+      }
+      segment.setLength(size - size % Long.BYTES);
+    } catch (IOException e) {
+      problems.add("cannot scan " + segment.getFile() + ": " + e.getMessage());
+      checkpointComplete = false;
+      // The reference keeps the file, and its unchanged length makes the next start scan it again.
+      segment.retain();
+    }
+    int truncatedCount = 0;
+    for (StoredRun run : entry.runs()) {
+      if (run.offset() <= size - run.descriptor().getRecordBytes()) {
+        runs.add(new FoundRun(segment, run, true));
+      } else {
+        truncatedCount++;
+      }
+    }
+    if (truncatedCount > 0) {
+      problems.add(segment.getFile() + " is truncated and lacks " + truncatedCount + " runs");
+      checkpointComplete = false;
+    }
+  }
+
+  private void scanSegment(Segment segment, OpenFile file, long size) throws IOException {
+    SegmentScanner.Result result =
+        SegmentScanner.scan(file, segment.getId(), segment.getLength(), size);
+    scanned = true;
+    if (result.corrupt()) {
+      problems.add(segment.getFile() + " has a corrupt record");
+    }
+    result.runs().forEach(run -> runs.add(new FoundRun(segment, run, false)));
+    for (StoredRun run : result.suspectRuns()) {
+      verifyRun(segment, run);
+    }
+    // After a process crash the tail may be only in the page cache, and it is trusted from now on.
+    if (!result.suspectRuns().isEmpty()) {
+      try (OpenFile writable = disk.io.open(segment.getFile(), Mode.WRITE)) {
+        writable.sync();
+      }
+    }
+  }
+
+  /** Keeps a possibly torn run's intact blocks, so that repair sees exactly which are absent. */
+  private void verifyRun(Segment segment, StoredRun stored) throws IOException {
+    RunDescriptor descriptor = stored.descriptor();
+    ShuffleKey key = new ShuffleKey(descriptor.applicationId(), descriptor.placement().shuffleId());
+    Group group = new Group(new Shuffle(new ApplicationEntry(), key), descriptor.placement());
+    Run run = new Run(descriptor.runId(), group, descriptor.summary());
+    run.setIndex(descriptor.indexBytes(), descriptor.directoryChecksum());
+    ByteBuffer blocks =
+        ByteBuffer.allocate(
+            Math.min(
+                descriptor.summary().dataBytes(),
+                BlockFormat.HEADER_BYTES + Limits.MAX_BLOCK_PAYLOAD_BYTES));
+    try (SegmentFiles files = new SegmentFiles(true)) {
+      PinnedRun pin = PinnedRun.ofSegment(run, segment, stored.offset());
+      IndexSearch index = new IndexSearch(context, new RunPartCache(0), files, pin);
+      Selection all = index.select(ALL_BLOCKS, 0, 0, descriptor.summary().blockCount());
+      for (Selection part : all.split(blocks.capacity())) {
+        new BlockLoader(context).load(part, files, true, blocks, 0);
+      }
+    } catch (CorruptDataException e) {
+      return;
+    }
+    if (run.getCorruptEntries().cardinality() < descriptor.summary().blockCount()) {
+      StoredRun verified = new StoredRun(stored.offset(), descriptor, run.getCorruptEntries());
+      runs.add(new FoundRun(segment, verified, false));
+    }
+  }
+}

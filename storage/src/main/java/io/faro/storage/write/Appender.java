@@ -1,0 +1,209 @@
+package io.faro.storage.write;
+
+import static java.util.Objects.requireNonNull;
+
+import io.faro.core.Durability;
+import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.BlockFormat;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.storage.AppendResult;
+import io.faro.storage.AppendResult.SliceResult;
+import io.faro.storage.PayloadSlice;
+import io.faro.storage.StorageException;
+import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.catalog.Catalog;
+import io.faro.storage.catalog.Group;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.Shuffle;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.DiskSet;
+import io.faro.storage.format.RunSummary;
+import io.faro.storage.memory.RunMemory;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Stores pushes. It verifies the blocks, takes space in the groups' open runs under the store lock,
+ * and then copies each slice whole. Blocks are indexed only when their run is read or flushed.
+ */
+public final class Appender {
+  private final StoreContext context;
+  private final Catalog catalog;
+  private final RunBuffer buffer;
+  private final DiskSet disks;
+  private final Flusher flusher;
+  private final Checkpointer checkpointer;
+
+  /** A verified slice. */
+  private record Source(
+      ShuffleKey shuffle, GroupPlacement placement, int offset, RunSummary summary) {}
+
+  private record Copy(Source source, Run run, RunMemory memory, int memoryOffset) {}
+
+  public Appender(
+      StoreContext context,
+      Catalog catalog,
+      RunBuffer buffer,
+      DiskSet disks,
+      Flusher flusher,
+      Checkpointer checkpointer) {
+    this.context = context;
+    this.catalog = catalog;
+    this.buffer = buffer;
+    this.disks = disks;
+    this.flusher = flusher;
+    this.checkpointer = checkpointer;
+  }
+
+  public AppendResult append(
+      long applicationId, List<PayloadSlice> slices, ByteBuffer payload, boolean sync) {
+    ByteBuffer blocks = payload.slice();
+    List<Source> sources = verifySlices(applicationId, slices, blocks);
+    buffer.getPool().preallocate(blocks.limit());
+    List<Copy> copies = new ArrayList<>(sources.size());
+    AppendResult result = context.lock.call(() -> allocateCopies(sources, sync, copies));
+    for (Copy copy : copies) {
+      Source source = copy.source;
+      copy.memory.bytes.write(copy.memoryOffset, blocks, source.offset, source.summary.dataBytes());
+      context.appendedBlockCount.add(source.summary.blockCount());
+    }
+    context.lock.run(
+        () -> {
+          copies.forEach(copy -> buffer.finishCopy(copy.run, copy.memory));
+          flusher.dispatch();
+        });
+    return result;
+  }
+
+  private AppendResult allocateCopies(List<Source> sources, boolean sync, List<Copy> copies) {
+    if (!checkpointer.allowsAppends()) {
+      throw new StorageException("the store is stopped");
+    }
+    if (sync && disks.isSyncStalled()) {
+      // Otherwise each writer would learn of the stall only by its own timeout.
+      throw new StorageException("every writable data directory has a stalled operation");
+    }
+    long pageBytes = 0;
+    for (Source source : sources) {
+      pageBytes += buffer.getPool().roundUp(source.summary.dataBytes());
+    }
+    buffer.prepareAppend(pageBytes);
+    List<SliceResult> results = new ArrayList<>(sources.size());
+    List<Run> syncRuns = new ArrayList<>();
+    for (Source source : sources) {
+      Shuffle shuffle = catalog.getOrCreateShuffle(source.shuffle);
+      if (source.summary.minAttemptId() < shuffle.deletedBelowAttemptId) {
+        results.add(new SliceResult(true, 0));
+        continue;
+      }
+      Group group = catalog.getOrCreateGroup(shuffle, source.placement);
+      catalog.markModified(group, sync && source.placement.durability() == Durability.REPLICATED);
+      Run run = addToRun(group, source.summary, sync);
+      int memoryOffset = buffer.extend(run, source.summary.dataBytes());
+      copies.add(new Copy(source, run, requireNonNull(run.getMemory()), memoryOffset));
+      if (run.getSummary().dataBytes() >= context.settings.runBytes()) {
+        closeFullRun(run);
+      }
+      if (sync) {
+        syncRuns.add(run);
+      }
+      results.add(new SliceResult(false, group.storedBytes));
+    }
+    return new AppendResult(
+        results,
+        sync ? flusher.getFlushFuture(syncRuns) : CompletableFuture.completedFuture(null),
+        () -> context.lock.run(() -> syncRuns.forEach(flusher::prioritizeSync)));
+  }
+
+  private Run addToRun(Group group, RunSummary summary, boolean sync) {
+    Run run = sync ? group.lastSyncRun : group.lastRun;
+    if (run != null && run.isOpen()) {
+      if (run.getSummary().dataBytes() < context.settings.runBytes()
+          && run.getSummary().blockCount() + summary.blockCount() <= RunSummary.MAX_BLOCKS) {
+        catalog.growRun(run, summary);
+        return run;
+      }
+      closeFullRun(run);
+    }
+    Run newRun = catalog.addRun(catalog.allocateRunId(), group, summary);
+    buffer.open(newRun);
+    flusher.add(newRun, sync);
+    if (sync) {
+      group.lastSyncRun = newRun;
+    } else {
+      group.lastRun = newRun;
+    }
+    return newRun;
+  }
+
+  private void closeFullRun(Run run) {
+    buffer.seal(run, requireNonNull(run.getMemory()));
+    flusher.markDue(run);
+  }
+
+  private static List<Source> verifySlices(
+      long applicationId, List<PayloadSlice> slices, ByteBuffer blocks) {
+    if (blocks.limit() > Limits.MAX_PUSH_BYTES) {
+      throw new IllegalArgumentException(
+          "the payload has " + blocks.limit() + " bytes; the limit is " + Limits.MAX_PUSH_BYTES);
+    }
+    List<Source> sources = new ArrayList<>(slices.size());
+    int offset = 0;
+    for (PayloadSlice slice : slices) {
+      if (slice.byteCount() <= 0 || slice.byteCount() > blocks.limit() - offset) {
+        throw new IllegalArgumentException(
+            "slice byteCount "
+                + slice.byteCount()
+                + " is not from 1 to "
+                + (blocks.limit() - offset));
+      }
+      ShuffleKey shuffle = new ShuffleKey(applicationId, slice.placement().shuffleId());
+      RunSummary summary = verifySlice(shuffle, slice, blocks, offset);
+      sources.add(new Source(shuffle, slice.placement(), offset, summary));
+      offset += slice.byteCount();
+    }
+    if (offset != blocks.limit()) {
+      throw new IllegalArgumentException(
+          "the slices have " + offset + " bytes, but the payload has " + blocks.limit());
+    }
+    return sources;
+  }
+
+  private static RunSummary verifySlice(
+      ShuffleKey shuffle, PayloadSlice slice, ByteBuffer blocks, int start) {
+    BlockFormat.Checksummer checksummer = new BlockFormat.Checksummer(shuffle, blocks);
+    int end = start + slice.byteCount();
+    int blockCount = 0;
+    int minPartition = Integer.MAX_VALUE;
+    int maxPartition = Integer.MIN_VALUE;
+    long minAttemptId = Long.MAX_VALUE;
+    long maxAttemptId = Long.MIN_VALUE;
+    for (int offset = start; offset < end; offset += BlockFormat.getBlockLength(blocks, offset)) {
+      if (!checksummer.isValid(offset, end) || BlockFormat.getSequence(blocks, offset) < 0) {
+        throw new IllegalArgumentException(
+            "the block at payload offset " + offset + " is malformed or fails its checksum");
+      }
+      int partition = BlockFormat.getPartition(blocks, offset);
+      long attemptId = BlockFormat.getAttemptId(blocks, offset);
+      minPartition = Math.min(minPartition, partition);
+      maxPartition = Math.max(maxPartition, partition);
+      minAttemptId = Math.min(minAttemptId, attemptId);
+      maxAttemptId = Math.max(maxAttemptId, attemptId);
+      blockCount++;
+    }
+    GroupPlacement placement = slice.placement();
+    if (minPartition < placement.startPartition() || maxPartition >= placement.endPartition()) {
+      throw new IllegalArgumentException(
+          "partitions " + minPartition + " to " + maxPartition + " are not all in " + placement);
+    }
+    if (minAttemptId < 0 || maxAttemptId == Long.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "attempt ids " + minAttemptId + " to " + maxAttemptId + " are out of range");
+    }
+    return new RunSummary(
+        blockCount, slice.byteCount(), minPartition, maxPartition, minAttemptId, maxAttemptId);
+  }
+}

@@ -1,0 +1,233 @@
+package io.faro.storage.write;
+
+import static io.faro.storage.file.FileAccess.ALIGNMENT;
+
+import io.faro.core.ShuffleKey;
+import io.faro.core.runtime.Futures;
+import io.faro.storage.buffer.PinnedRun;
+import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.catalog.CorruptionRecorder;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.Segment;
+import io.faro.storage.catalog.SegmentFiles;
+import io.faro.storage.catalog.SegmentTable;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.Disk;
+import io.faro.storage.disk.DiskIo;
+import io.faro.storage.disk.DiskSet;
+import io.faro.storage.disk.WriteKind;
+import io.faro.storage.file.FileAccess.Mode;
+import io.faro.storage.file.FileAccess.OpenFile;
+import io.faro.storage.format.RunDescriptor;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes a batch of runs to one segment with one sync, and then points the runs at it. Flushes,
+ * compaction and disk drains all go through here. Call it with the store lock held.
+ */
+public final class BatchWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchWriter.class);
+
+  /** Each write takes about 25 ms, which bounds how long it delays a read or a group commit. */
+  private static final int WRITES_PER_SECOND = 40;
+
+  private static final int MIN_WRITE_BYTES = 64 << 10;
+  private static final int MAX_WRITE_BYTES = 2 << 20;
+
+  /** An upper bound of the header, padding and index bytes of a run that is not indexed yet. */
+  private static final int RUN_OVERHEAD_BYTES = 160;
+
+  private static final int BLOCK_OVERHEAD_BYTES = 23;
+
+  private final StoreContext context;
+  private final RunBuffer buffer;
+  private final DiskSet disks;
+  private final SegmentTable segments;
+  private long batchCount;
+
+  private record Batch(
+      WriteKind kind, Segment segment, long startOffset, int writeBytes, List<PinnedRun> runs) {}
+
+  private record Written(List<Long> runOffsets, long endOffset) {}
+
+  public BatchWriter(StoreContext context, RunBuffer buffer, DiskSet disks, SegmentTable segments) {
+    this.context = context;
+    this.buffer = buffer;
+    this.disks = disks;
+    this.segments = segments;
+  }
+
+  static long getMaxRecordBytes(Run run) {
+    return RUN_OVERHEAD_BYTES
+        + run.getSummary().dataBytes()
+        + (long) BLOCK_OVERHEAD_BYTES * run.getSummary().blockCount();
+  }
+
+  /** Returns whether any disk has room for {@code run}, now or after its current batches. */
+  boolean canWrite(Run run) {
+    return disks.getDisks().stream()
+        .anyMatch(disk -> disk.getWritableBytes() + disk.writingBytes >= getMaxRecordBytes(run));
+  }
+
+  /** Returns the least busy disk that can start a batch of {@code byteCount} bytes, or null. */
+  @Nullable Disk chooseDisk(WriteKind kind, long byteCount, boolean stopping) {
+    Disk chosen = null;
+    for (Disk disk : disks.getDisks()) {
+      int activeCount = 0;
+      for (WriteKind active : disk.activeWrites) {
+        activeCount += active == kind ? 1 : 0;
+      }
+      if (activeCount < kind.getConcurrency(disk.bandwidth.getBytesPerSecond(), stopping)
+          && disk.getWritableBytes() >= byteCount
+          && (chosen == null || isLessBusy(disk, chosen))) {
+        chosen = disk;
+      }
+    }
+    return chosen;
+  }
+
+  /** Returns the size at which a batch takes no more runs: about one second of writing. */
+  long getBatchBytes(Disk disk) {
+    return Math.min(
+        Math.min(disk.bandwidth.getBytesPerSecond(), context.settings.runBytes()),
+        disk.getWritableBytes());
+  }
+
+  /**
+   * Starts a batch. {@code callback} runs with the store lock held, and is told whether the runs
+   * that were not deleted meanwhile are now in the new segment.
+   */
+  public void start(
+      WriteKind kind,
+      Disk disk,
+      @Nullable ShuffleKey owner,
+      List<Run> runs,
+      Consumer<Boolean> callback) {
+    long byteCount = runs.stream().mapToLong(BatchWriter::getMaxRecordBytes).sum();
+    long writeBytes =
+        Math.min(
+            Math.min(byteCount + ALIGNMENT, MAX_WRITE_BYTES),
+            Math.max(MIN_WRITE_BYTES, disk.bandwidth.getBytesPerSecond() / WRITES_PER_SECOND));
+    Segment segment = segments.acquire(disk, owner);
+    List<PinnedRun> pins = runs.stream().map(run -> PinnedRun.pin(run, buffer)).toList();
+    Batch batch =
+        new Batch(kind, segment, segment.getLength(), (int) writeBytes & -ALIGNMENT, pins);
+    segment.retain();
+    disk.activeWrites.add(kind);
+    disk.writingBytes += byteCount;
+    disk.lastBatchNumber = ++batchCount;
+    disk.bandwidth.start(context.platform.getNanoTime());
+    context.lock.defer(
+        () -> {
+          CompletableFuture<DiskIo.Task<Written>> task =
+              Futures.allOf(pins.stream().map(PinnedRun::indexed).toList())
+                  .thenApply(ignored -> disk.io.submit(disk.io.writers, () -> write(batch)));
+          CompletableFuture<Void> committed =
+              task.thenCompose(DiskIo.Task::result)
+                  .handle(
+                      (written, failure) -> {
+                        // A planned stop awaits every dirty run, so it abandons only batches of
+                        // deleted runs, or of runs that their old segment still holds.
+                        if (failure != null && !disk.io.isClosed()) {
+                          LOG.warn("Cannot write {}: {}", segment.getFile(), failure.getMessage());
+                        }
+                        context.lock.run(
+                            () -> {
+                              finishBatch(batch, byteCount, written);
+                              callback.accept(written != null);
+                            });
+                        return null;
+                      });
+          CompletableFuture.allOf(committed, task.thenCompose(DiskIo.Task::finished))
+              .whenComplete((ignored, failure) -> context.lock.run(() -> unpinBatch(batch)));
+        });
+  }
+
+  private void finishBatch(Batch batch, long byteCount, @Nullable Written written) {
+    Segment segment = batch.segment;
+    Disk disk = segment.getDisk();
+    long writtenBytes = written == null ? 0 : written.endOffset - batch.startOffset;
+    disk.activeWrites.remove(batch.kind);
+    disk.writingBytes -= byteCount;
+    disk.bandwidth.finish(context.platform.getNanoTime(), writtenBytes);
+    if (written == null) {
+      // The segment is never written again, because a failed sync leaves its tail undefined.
+      return;
+    }
+    disk.consumeSpace(writtenBytes);
+    segment.setLength(written.endOffset);
+    if (segment.getLength() < context.settings.segmentBytes()) {
+      segments.markAppendable(segment);
+    }
+    for (int index = 0; index < batch.runs.size(); index++) {
+      Run run = batch.runs.get(index).run();
+      if (run.isDeleted()) {
+        segment.addDeadBytes(run.getRecordBytes());
+      } else {
+        segment.add(run, written.runOffsets.get(index));
+        run.setUnreadable(false);
+      }
+    }
+    (batch.kind == WriteKind.RELOCATION ? context.relocatedBytes : context.flushedBytes)
+        .add(writtenBytes);
+  }
+
+  private void unpinBatch(Batch batch) {
+    batch.segment.release();
+    batch.runs.forEach(pin -> pin.unpin(buffer));
+  }
+
+  /** Runs on a thread of the target disk, with no lock held. */
+  private Written write(Batch batch) throws IOException {
+    List<RunDescriptor> descriptors =
+        context.lock.call(() -> batch.runs.stream().map(pin -> pin.run().getDescriptor()).toList());
+    Segment segment = batch.segment;
+    ByteBuf staging = context.allocator.directBuffer(batch.writeBytes + ALIGNMENT);
+    try (OpenFile file = segment.getDisk().io.open(segment.getFile(), Mode.BULK_WRITE);
+        SegmentFiles sources = new SegmentFiles(true)) {
+      ByteBuffer aligned = staging.nioBuffer(0, staging.capacity()).alignedSlice(ALIGNMENT);
+      SegmentWriter writer =
+          new SegmentWriter(
+              file, segment.getId(), batch.startOffset, aligned.slice(0, batch.writeBytes));
+      List<Long> runOffsets = new ArrayList<>();
+      for (int index = 0; index < descriptors.size(); index++) {
+        PinnedRun pin = batch.runs.get(index);
+
+        runOffsets.add(writer.getOffset());
+        writer.appendRun(
+            descriptors.get(index),
+            pin,
+            sources,
+            () ->
+                CorruptionRecorder.markUnreadable(
+                    context, pin.run(), pin.segment(), "it could not be copied"));
+      }
+      writer.sync();
+      if (batch.startOffset == 0) {
+        segment.getDisk().io.syncDirectory();
+      }
+      // The next group commit's headers say the same, without a write that delays this one.
+      if (batch.kind != WriteKind.SYNC) {
+        writer.appendCommitRecord();
+      }
+      return new Written(runOffsets, writer.getOffset());
+    } finally {
+      staging.release();
+    }
+  }
+
+  private static boolean isLessBusy(Disk disk, Disk other) {
+    return disk.activeWrites.size() != other.activeWrites.size()
+        ? disk.activeWrites.size() < other.activeWrites.size()
+        : disk.lastBatchNumber < other.lastBatchNumber;
+  }
+}

@@ -1,0 +1,177 @@
+package io.faro.storage.write;
+
+import io.faro.storage.StorageException;
+import io.faro.storage.catalog.Catalog;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.Segment;
+import io.faro.storage.catalog.SegmentTable;
+import io.faro.storage.context.StorageFutures;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.Disk;
+import io.faro.storage.disk.DiskSet;
+import io.faro.storage.format.Checkpoint;
+import io.faro.storage.format.Checkpoint.SegmentEntry;
+import io.faro.storage.format.Checkpoint.Watermark;
+import io.faro.storage.format.StoredRun;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes checkpoints, and keeps the store from changing while one claims a planned stop: after a
+ * crash that claim would suppress the repair of later blocks. Call it with the store lock held.
+ */
+public final class Checkpointer {
+  public static final String FILE = "checkpoint";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+
+  private final StoreContext context;
+  private final Catalog catalog;
+  private final DiskSet disks;
+  private final SegmentTable segments;
+  private final Flusher flusher;
+  private long sequence;
+  private long lastStartNanos;
+  private int pendingCount;
+  private boolean stopped;
+  private long resumeCount;
+
+  /** The sequence of a planned stop's checkpoint that no later one has replaced, or 0. */
+  private long stopSequence;
+
+  public Checkpointer(
+      StoreContext context,
+      Catalog catalog,
+      DiskSet disks,
+      SegmentTable segments,
+      Flusher flusher) {
+    this.context = context;
+    this.catalog = catalog;
+    this.disks = disks;
+    this.segments = segments;
+    this.flusher = flusher;
+    this.lastStartNanos = context.platform.getNanoTime();
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  public boolean allowsAppends() {
+    return !stopped && stopSequence == 0;
+  }
+
+  /** Continues after a recovered checkpoint. */
+  public void restore(Checkpoint checkpoint) {
+    if (checkpoint.sequence() > sequence) {
+      sequence = checkpoint.sequence();
+      stopSequence = checkpoint.stoppedIncarnation() == 0 ? 0 : sequence;
+    }
+  }
+
+  /** Keeps later checkpoints newer than that of a disk that was added. */
+  public void skipSequence(long usedSequence) {
+    sequence = Math.max(sequence, usedSequence);
+  }
+
+  public void tick() {
+    long ageNanos = context.platform.getNanoTime() - lastStartNanos;
+    if (!stopped
+        && pendingCount == 0
+        && (stopSequence != 0 || ageNanos >= context.settings.checkpointInterval().toNanos())) {
+      catalog.expireWatermarks();
+      tryWrite(0);
+    }
+  }
+
+  public CompletableFuture<Void> stop(long incarnation) {
+    stopped = true;
+    flusher.setStopping(true);
+    long expectedResumeCount = resumeCount;
+    return flusher
+        .flush(run -> true)
+        .thenCompose(
+            ignored ->
+                context.lock.call(
+                    () -> {
+                      if (resumeCount != expectedResumeCount) {
+                        throw new StorageException("the store resumed before it had stopped");
+                      }
+                      return tryWrite(incarnation);
+                    }));
+  }
+
+  public CompletableFuture<Void> resume() {
+    stopped = false;
+    flusher.setStopping(false);
+    resumeCount++;
+    return stopSequence == 0 ? CompletableFuture.completedFuture(null) : write(0);
+  }
+
+  /** Rejects appends for good. */
+  public void close() {
+    stopped = true;
+    resumeCount++;
+  }
+
+  /** As {@link #write}, but a failure is only logged: a missing checkpoint costs no data. */
+  public CompletableFuture<Void> tryWrite(long stoppedIncarnation) {
+    return write(stoppedIncarnation)
+        .exceptionally(
+            failure -> {
+              LOG.warn(
+                  "Cannot write a checkpoint: {}",
+                  StorageFutures.toStorageException(failure).getMessage());
+              return null;
+            });
+  }
+
+  private CompletableFuture<Void> write(long stoppedIncarnation) {
+    long writtenSequence = ++sequence;
+    lastStartNanos = context.platform.getNanoTime();
+    if (stoppedIncarnation != 0) {
+      stopSequence = writtenSequence;
+    }
+    List<Disk> targets =
+        disks.getDisks().stream()
+            .filter(disk -> disk.isWritable() || disk.storedBytes > 0)
+            .toList();
+    List<Long> diskIds = targets.stream().map(disk -> disk.id).toList();
+    List<Watermark> watermarks = catalog.listWatermarks();
+    List<CompletableFuture<Void>> writes = new ArrayList<>();
+    for (Disk disk : targets) {
+      Checkpoint checkpoint =
+          new Checkpoint(
+              writtenSequence,
+              stoppedIncarnation,
+              diskIds,
+              watermarks,
+              segments.getSegments(disk).stream().map(Checkpointer::toEntry).toList());
+      writes.add(
+          disk.io.submitMaintenanceTask(() -> disk.io.replaceFile(FILE, checkpoint.encode())));
+    }
+    pendingCount++;
+    return StorageFutures.requireAny(writes)
+        .whenComplete(
+            (ignored, failure) ->
+                context.lock.run(
+                    () -> {
+                      pendingCount--;
+                      if (failure == null && stopSequence != 0 && writtenSequence > stopSequence) {
+                        stopSequence = 0;
+                        context.reportSpaceFreed();
+                      }
+                    }));
+  }
+
+  private static SegmentEntry toEntry(Segment segment) {
+    List<StoredRun> runs = new ArrayList<>(segment.getRuns().size());
+    for (Run run : segment.getRuns()) {
+      runs.add(new StoredRun(run.getSegmentOffset(), run.getDescriptor(), run.getCorruptEntries()));
+    }
+    return new SegmentEntry(segment.getId(), segment.getLength(), runs);
+  }
+}

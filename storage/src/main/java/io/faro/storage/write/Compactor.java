@@ -1,0 +1,161 @@
+package io.faro.storage.write;
+
+import io.faro.storage.StorageSettings;
+import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.Segment;
+import io.faro.storage.catalog.SegmentTable;
+import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.Disk;
+import io.faro.storage.disk.DiskSet;
+import io.faro.storage.disk.WriteKind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reclaims disk space: deletes segments without live runs, and moves the live runs out of segments
+ * that are mostly dead or on a draining, failed or hung disk. Call it with the store lock held.
+ */
+public final class Compactor {
+  private final StoreContext context;
+  private final DiskSet disks;
+  private final SegmentTable segments;
+  private final BatchWriter writer;
+  private final Checkpointer checkpointer;
+
+  /** One batch at a time leaves most of the bandwidth to flushes and reads. */
+  private boolean relocating;
+
+  public Compactor(
+      StoreContext context,
+      DiskSet disks,
+      SegmentTable segments,
+      BatchWriter writer,
+      Checkpointer checkpointer) {
+    this.context = context;
+    this.disks = disks;
+    this.segments = segments;
+    this.writer = writer;
+    this.checkpointer = checkpointer;
+  }
+
+  public void tick() {
+    // The checkpoint of a planned stop is whole only while its segments exist.
+    if (checkpointer.isStopped()) {
+      return;
+    }
+    for (Disk disk : disks.getDisks()) {
+      for (Segment segment : List.copyOf(segments.getSegments(disk))) {
+        if (segment.getRuns().isEmpty()
+            && !segment.isReferenced()
+            && !disk.isFailed()
+            && !disk.isHung()) {
+          deleteSegment(segment);
+        } else if (isMostlyDead(segment)) {
+          // New runs would keep it from becoming empty.
+          segments.seal(segment);
+          segment.setMostlyDeadTickCount(segment.getMostlyDeadTickCount() + 1);
+        }
+      }
+    }
+    relocateNext();
+  }
+
+  /** Starts each segment's delay again, which leaves the disks to the flushes before a restart. */
+  public void postponeCompaction() {
+    disks.getDisks().stream()
+        .flatMap(disk -> segments.getSegments(disk).stream())
+        .forEach(segment -> segment.setMostlyDeadTickCount(0));
+  }
+
+  private void deleteSegment(Segment segment) {
+    Disk disk = segment.getDisk();
+    segments.seal(segment);
+    segment.retain();
+    disk.io
+        .submitMaintenanceTask(() -> disk.io.delete(segment.getFile()))
+        .whenComplete(
+            (ignored, failure) ->
+                context.lock.run(
+                    () -> {
+                      segment.release();
+                      if (failure == null) {
+                        segments.remove(segment);
+                      }
+                    }));
+  }
+
+  private void relocateNext() {
+    if (relocating || checkpointer.isStopped()) {
+      return;
+    }
+    for (Disk disk : disks.getDisks()) {
+      for (Segment segment : segments.getSegments(disk)) {
+        if (needsRelocation(segment) && relocateRuns(segment)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean needsRelocation(Segment segment) {
+    Disk disk = segment.getDisk();
+    return disk.draining
+        || disk.isHung()
+        || disk.isFailed()
+        || (isMostlyDead(segment) && (disk.isMoreThanHalfFull() || isCompactionDue(segment)));
+  }
+
+  private boolean isMostlyDead(Segment segment) {
+    return segment.getDeadBytes() >= 2 * segment.getLiveBytes()
+        && segment.getDeadBytes() >= context.settings.runBytes();
+  }
+
+  /**
+   * The last runs of a segment are usually deleted soon after the others, and copying them would
+   * delay flushes and a restarted server's reads. See journal/wave-duration.md.
+   */
+  private boolean isCompactionDue(Segment segment) {
+    StorageSettings settings = context.settings;
+    long delayTicks = settings.maxDirtyAge().dividedBy(settings.maintenanceInterval()) / 2;
+    return segment.getMostlyDeadTickCount() > delayTicks
+        && !segment.getDisk().activeWrites.contains(WriteKind.BACKGROUND);
+  }
+
+  private boolean relocateRuns(Segment segment) {
+    List<Run> runs = new ArrayList<>();
+    Disk target = null;
+    long byteCount = 0;
+    for (Run run : segment.getRuns()) {
+      if (run.isUnreadable()) {
+        continue;
+      }
+      byteCount += BatchWriter.getMaxRecordBytes(run);
+      if (target == null) {
+        target = writer.chooseDisk(WriteKind.RELOCATION, byteCount, /* stopping= */ false);
+        if (target == null) {
+          return false;
+        }
+      } else if (byteCount > writer.getBatchBytes(target)) {
+        break;
+      }
+      runs.add(run);
+    }
+    if (target == null) {
+      return false;
+    }
+    segments.seal(segment);
+    relocating = true;
+    writer.start(
+        WriteKind.RELOCATION,
+        target,
+        segment.getOwner(),
+        runs,
+        written -> {
+          relocating = false;
+          if (written) {
+            relocateNext();
+          }
+        });
+    return true;
+  }
+}
