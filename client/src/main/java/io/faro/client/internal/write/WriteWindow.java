@@ -3,9 +3,10 @@ package io.faro.client.internal.write;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.core.DecayingSum;
 import io.faro.core.block.BlockFormat;
+import io.faro.core.placement.GroupPlacement;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Iterator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class WriteWindow {
   private final Map<AttemptProgress, ArrayDeque<SealedBuffer>> pendingBuffers =
       new LinkedHashMap<>();
 
+  private final Map<GroupPlacement, Integer> sliceCountsByGroup = new HashMap<>();
   private final DecayingSum recentlySavedBytes = new DecayingSum(TARGET_DELAY);
   private long assignedBytes;
   private long lastSaveNanos;
@@ -62,15 +64,23 @@ final class WriteWindow {
     return !pendingBuffers.isEmpty();
   }
 
-  /** Takes the next slice and counts it as assigned, unless the window is full. */
+  /**
+   * Takes the next slice and counts it as assigned. A full window still admits one slice of each
+   * group, so that groups on full servers do not block those on idle ones.
+   */
   @Nullable Slice assignNext() {
-    if (!hasPending() || assignedBytes >= getLimitBytes()) {
+    boolean full = assignedBytes >= getLimitBytes();
+    ArrayDeque<SealedBuffer> queue =
+        pendingBuffers.values().stream()
+            .filter(buffers -> !full || !sliceCountsByGroup.containsKey(buffers.getFirst().group))
+            .findFirst()
+            .orElse(null);
+    if (queue == null) {
       return null;
     }
-    Iterator<ArrayDeque<SealedBuffer>> iterator = pendingBuffers.values().iterator();
-    ArrayDeque<SealedBuffer> queue = iterator.next();
-    iterator.remove();
     SealedBuffer buffer = queue.getFirst();
+    pendingBuffers.remove(buffer.attempt);
+    sliceCountsByGroup.merge(buffer.group, 1, Integer::sum);
     updateProgress(buffer);
     Slice slice = buffer.takeSlice(Math.min(MAX_SLICE_BYTES, getQuantumBytes()));
     slice.assignmentNanos = context.getNanos();
@@ -95,6 +105,8 @@ final class WriteWindow {
   /** Frees the share of an assigned slice. */
   void release(Slice slice) {
     assignedBytes -= slice.byteCount;
+    sliceCountsByGroup.computeIfPresent(
+        slice.group, (group, count) -> count > 1 ? count - 1 : null);
   }
 
   void recordSaved(Slice slice) {
