@@ -1,6 +1,7 @@
 package io.faro.coordinator.application;
 
 import io.faro.coordinator.proto.ApplicationRecord;
+import io.faro.transport.WaitSum;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
@@ -9,7 +10,7 @@ import io.faro.transport.proto.WaitTimes;
 /** An application's record with its lease and usage, which are not replicated. */
 final class ApplicationActivity {
   private final ApplicationRecord record;
-  private final WaitTimes.Builder waitTimes = WaitTimes.newBuilder();
+  private final WaitSum waitTimes = new WaitSum();
   private ApplicationState state = ApplicationState.APPLICATION_STATE_RUNNING;
   private long endEpochMillis;
   private long renewedMillis;
@@ -59,13 +60,7 @@ final class ApplicationActivity {
   }
 
   void addWaitTimes(WaitTimes added) {
-    waitTimes
-        .setFlowControlMillis(waitTimes.getFlowControlMillis() + added.getFlowControlMillis())
-        .setWriteRedirectMillis(waitTimes.getWriteRedirectMillis() + added.getWriteRedirectMillis())
-        .setReadUnavailableMillis(
-            waitTimes.getReadUnavailableMillis() + added.getReadUnavailableMillis())
-        .setFetchMillis(waitTimes.getFetchMillis() + added.getFetchMillis())
-        .setPushMillis(waitTimes.getPushMillis() + added.getPushMillis());
+    waitTimes.add(added);
   }
 
   ApplicationStatus.Builder toStatus() {
@@ -80,6 +75,6 @@ final class ApplicationActivity {
         .setEndEpochMillis(endEpochMillis)
         .setStoredBytes(storedBytes)
         .setPeakStoredBytes(peakStoredBytes)
-        .setWaitTimes(waitTimes);
+        .setWaitTimes(waitTimes.toWaitTimes().clearMinRemainingReadMillis());
   }
 }

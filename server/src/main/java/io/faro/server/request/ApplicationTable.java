@@ -3,6 +3,7 @@ package io.faro.server.request;
 import io.faro.core.ShuffleKey;
 import io.faro.storage.BlockStore;
 import io.faro.storage.StoredShuffle;
+import io.faro.transport.WaitSum;
 import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.ErrorCode;
@@ -29,7 +30,7 @@ public final class ApplicationTable {
 
   private final BlockStore store;
   private final Set<Long> endedIds = new LinkedHashSet<>();
-  private Map<Long, WaitTimes> waitTimesByActiveId = new HashMap<>();
+  private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
   private volatile Set<Long> overQuotaIds = Set.of();
 
   public ApplicationTable(BlockStore store) {
@@ -44,7 +45,7 @@ public final class ApplicationTable {
           ErrorCode.ERROR_CODE_APPLICATION_ENDED, "application " + applicationId + " has ended");
     }
     if (isFromApplication(call) && waitTimesByActiveId.size() < MAX_ACTIVE_APPLICATIONS) {
-      waitTimesByActiveId.putIfAbsent(applicationId, WaitTimes.getDefaultInstance());
+      waitTimesByActiveId.computeIfAbsent(applicationId, id -> new WaitSum());
     }
   }
 
@@ -60,8 +61,10 @@ public final class ApplicationTable {
 
   /** Adds to the wait times of an application that {@link #authorize} has just accepted. */
   public synchronized void addWaitTimes(long applicationId, WaitTimes waitTimes) {
-    waitTimesByActiveId.computeIfPresent(
-        applicationId, (id, total) -> sumWaitTimes(total, waitTimes));
+    WaitSum sum = waitTimesByActiveId.get(applicationId);
+    if (sum != null) {
+      sum.add(waitTimes);
+    }
   }
 
   /** Returns what the store holds, and the activity since the previous inventory. */
@@ -69,7 +72,8 @@ public final class ApplicationTable {
     Map<Long, ApplicationUsage.Builder> usageById = new TreeMap<>();
     takeActivity()
         .forEach(
-            (id, times) -> usageById.put(id, newUsage(id).setActive(true).setWaitTimes(times)));
+            (id, times) ->
+                usageById.put(id, newUsage(id).setActive(true).setWaitTimes(times.toWaitTimes())));
     for (StoredShuffle stored : store.listShuffles()) {
       ApplicationUsage.Builder usage =
           usageById.computeIfAbsent(stored.shuffle().applicationId(), ApplicationTable::newUsage);
@@ -99,8 +103,8 @@ public final class ApplicationTable {
     }
   }
 
-  private synchronized Map<Long, WaitTimes> takeActivity() {
-    Map<Long, WaitTimes> activity = waitTimesByActiveId;
+  private synchronized Map<Long, WaitSum> takeActivity() {
+    Map<Long, WaitSum> activity = waitTimesByActiveId;
     waitTimesByActiveId = new HashMap<>();
     return activity;
   }
@@ -117,16 +121,5 @@ public final class ApplicationTable {
 
   private static ApplicationUsage.Builder newUsage(long applicationId) {
     return ApplicationUsage.newBuilder().setApplicationId(applicationId);
-  }
-
-  private static WaitTimes sumWaitTimes(WaitTimes first, WaitTimes second) {
-    return WaitTimes.newBuilder()
-        .setFlowControlMillis(first.getFlowControlMillis() + second.getFlowControlMillis())
-        .setWriteRedirectMillis(first.getWriteRedirectMillis() + second.getWriteRedirectMillis())
-        .setReadUnavailableMillis(
-            first.getReadUnavailableMillis() + second.getReadUnavailableMillis())
-        .setFetchMillis(first.getFetchMillis() + second.getFetchMillis())
-        .setPushMillis(first.getPushMillis() + second.getPushMillis())
-        .build();
   }
 }
