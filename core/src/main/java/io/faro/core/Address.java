@@ -1,8 +1,8 @@
 package io.faro.core;
 
+import io.faro.core.config.Values;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.util.Arrays;
 import java.util.List;
 
 /** An unresolved host and a TCP port. An IPv6 host includes its brackets. */
@@ -23,7 +23,7 @@ public record Address(String host, int port) {
 
   /** Parses {@code host:port,host:port,...}. */
   public static List<Address> parseList(String text) {
-    return Arrays.stream(text.split(",", -1)).map(Address::parse).toList();
+    return Values.newListParser(Address::parse).apply(text);
   }
 
   /**

@@ -11,7 +11,15 @@ import java.util.stream.Stream;
 
 /** Blocking file operations for code that the simulation does not run. */
 public final class LocalFiles {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
   private LocalFiles() {}
+
+  /** Returns the UTF-8 text of {@code file} without the byte order mark that some editors add. */
+  public static String readText(Path file) throws IOException {
+    String text = Files.readString(file);
+    return text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text;
+  }
 
   /**
    * Replaces {@code file} with a file that only its owner can read. After a power loss it has the

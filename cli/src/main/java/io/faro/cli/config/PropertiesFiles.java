@@ -7,7 +7,6 @@ import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes configuration files in the syntax of {@link Properties}, encoded in UTF-8. */
 public final class PropertiesFiles {
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
-
   /** Properties syntax would make these part of a path or name without any error. */
   private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"'\u201C\u2018]|\\s[#;]");
 
@@ -28,8 +25,7 @@ public final class PropertiesFiles {
   /** Returns the entries of {@code file} in file order. */
   public static Map<String, String> read(Path file) {
     try {
-      String text = Files.readString(file, UTF_8);
-      return parseEntries(text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text);
+      return parseEntries(LocalFiles.readText(file));
     } catch (NoSuchFileException e) {
       throw new ConfigurationException("configuration file " + file + " does not exist", e);
     } catch (CharacterCodingException e) {

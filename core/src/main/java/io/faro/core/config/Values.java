@@ -1,5 +1,6 @@
 package io.faro.core.config;
 
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
@@ -11,16 +12,23 @@ import java.util.regex.Pattern;
 
 /** Parsers for option values and command arguments. Units and names are case-insensitive. */
 public final class Values {
-  private static final Pattern SIZE = Pattern.compile("(\\d{1,18}) *(?:([kmgtp])(?:i?b)?|b)?");
+  private static final Pattern SIZE =
+      Pattern.compile("(\\d{1,18}(?:\\.\\d{1,9})?) *(?:([kmgtp])i?)?b?");
   private static final Pattern DURATION = Pattern.compile("(\\d{1,9}) *(ms|s|m|min|h|d)|0");
 
   private Values() {}
 
-  /** Parses a byte count such as {@code 256m} or {@code 100 GiB}. Units are powers of 1,024. */
+  /**
+   * Parses a byte count such as {@code 256m}, {@code 1.5g} or {@code 100 GiB}. Units are powers of
+   * 1,024, and a fraction of a byte is dropped.
+   */
   public static long parseSize(String text) {
     Matcher matcher = requireMatch(SIZE, text, "a size such as 256m or 100g");
     int shift = matcher.group(2) == null ? 0 : 10 * ("kmgtp".indexOf(matcher.group(2)) + 1);
-    return Math.multiplyExact(Long.parseLong(matcher.group(1)), 1L << shift);
+    return new BigDecimal(matcher.group(1))
+        .multiply(BigDecimal.valueOf(1L << shift))
+        .toBigInteger()
+        .longValueExact();
   }
 
   /** Parses a duration such as {@code 500ms}, {@code 90s}, {@code 10m} or {@code 2h}. */
@@ -86,10 +94,13 @@ public final class Values {
             .orElseThrow(() -> newMismatchException(expected, text));
   }
 
-  /** Returns a parser of comma-separated values. */
+  /** Returns a parser of comma-separated values, which accepts a trailing comma. */
   public static <T> Function<String, List<T>> newListParser(Function<String, T> elementParser) {
     return text ->
-        Arrays.stream(text.split(",", -1)).map(String::strip).map(elementParser).toList();
+        Arrays.stream(text.strip().replaceFirst(",$", "").split(",", -1))
+            .map(String::strip)
+            .map(elementParser)
+            .toList();
   }
 
   private static <T extends Comparable<T>> Function<String, T> newRangeParser(

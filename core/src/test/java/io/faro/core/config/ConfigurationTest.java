@@ -35,6 +35,18 @@ class ConfigurationTest {
         .containsExactly(new Address("a", 1), new Address("[::1]", 2));
   }
 
+  @ParameterizedTest
+  @CsvSource({"100Gi,107374182400", "1.5g,1610612736", "0.1k,102", "12 B,12"})
+  void parsesKubernetesUnitsAndFractions(String text, long expectedBytes) {
+    assertThat(Values.parseSize(text)).isEqualTo(expectedBytes);
+  }
+
+  @Test
+  void acceptsATrailingComma() {
+    assertThat(Configuration.parse(Map.of("peers", "a:1, "), OPTIONS).get(PEERS))
+        .containsExactly(new Address("a", 1));
+  }
+
   @Test
   void appliesDefaultsAndNamesAMissingOption() {
     Configuration configuration = Configuration.parse(Map.of(), OPTIONS);
@@ -45,7 +57,9 @@ class ConfigurationTest {
   @ParameterizedTest
   @CsvSource({
     "sise,1k",
-    "size,1.5g",
+    "size,1.g",
+    "peers,','",
+    "peers,'a:1,,b:2'",
     "size,999999999999p",
     "delay,90",
     "mode,memory",

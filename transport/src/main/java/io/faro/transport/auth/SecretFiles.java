@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.faro.core.LocalFiles;
 import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.Function;
 
@@ -20,7 +19,7 @@ public final class SecretFiles {
 
   static <T> T read(Path file, Function<String, T> parser) {
     try {
-      return parser.apply(Files.readString(file));
+      return parser.apply(LocalFiles.readText(file));
     } catch (IOException e) {
       throw new ConfigurationException("cannot read " + file + ": " + e, e);
     } catch (IllegalArgumentException e) {
