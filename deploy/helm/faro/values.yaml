@@ -15,19 +15,20 @@ server:
   options:
     buffer-size: 4g
   javaOptions: -Xmx1g
-  # One volume and data directory for each disk.
+  # One volume and data directory for each disk. These three values are fixed at installation.
   diskCount: 1
   diskSize: 100Gi
   storageClassName: ""
   # SIGKILL follows this period, so it must outlast the flush of a full buffer.
   terminationGracePeriodSeconds: 900
-  # Memory: the buffer, a quarter of it for reads (at most 1g), the heap, and 1g for the rest.
+  # Memory: the buffer, a quarter of it for reads (at most 1g), an eighth of it for responses,
+  # the heap, and 1g for the rest.
   resources:
     requests:
       cpu: "2"
-      memory: 7Gi
+      memory: 8Gi
     limits:
-      memory: 7Gi
+      memory: 8Gi
   nodeSelector: {}
   tolerations: []
 
@@ -36,6 +37,7 @@ coordinator:
   replicas: 3
   options: {}
   javaOptions: -Xmx1g
+  # The size and the class are fixed at installation.
   diskSize: 5Gi
   storageClassName: ""
   resources:

@@ -5,6 +5,15 @@
 {{- $port := include "faro.port" $context | int }}
 {{- $diskIndexes := until (int (default 1 $values.diskCount)) }}
 {{- $scheme := empty $.Values.tlsSecretName | ternary "HTTP" "HTTPS" }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- /* Kubernetes would refuse this only after Helm has changed other objects. */}}
+{{- $claims := .spec.volumeClaimTemplates }}
+{{- $installed := printf "%d x %s of class '%s'" (len $claims) (default (first $claims).spec.resources.requests.storage (dig "annotations" "faro.io/disk-size" "" .metadata)) (default "" (first $claims).spec.storageClassName) }}
+{{- $requested := printf "%d x %v of class '%s'" (len $diskIndexes) $values.diskSize $values.storageClassName }}
+{{- if ne $installed $requested }}
+{{- fail (printf "the %s disks are fixed at installation as %s, but the values request %s" $kind $installed $requested) }}
+{{- end }}
+{{- end }}
 ---
 apiVersion: v1
 kind: Service
@@ -39,13 +48,16 @@ kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "faro.labels" $context | nindent 4 }}
+  annotations:
+    # Kubernetes normalizes the claims' sizes, such as 1024Gi to 1Ti.
+    faro.io/disk-size: {{ $values.diskSize | quote }}
 spec:
   serviceName: {{ $name }}
   replicas: {{ $values.replicas }}
   podManagementPolicy: Parallel
   updateStrategy:
-    # The upgrade job deletes server pods under a maintenance lock.
-    type: {{ eq $kind "server" | ternary "OnDelete" "RollingUpdate" }}
+    # The upgrade job deletes the pods. A RollingUpdate would do so while another pod is down.
+    type: OnDelete
   selector:
     matchLabels: {{- include "faro.labels" $context | nindent 6 }}
   template:
@@ -78,7 +90,7 @@ spec:
                   fieldPath: metadata.name
             # A replaced pod has a new IP address, so the JVM must not cache the old one.
             - name: FARO_JAVA_OPTS
-              value: {{ printf "-Dsun.net.inetaddr.ttl=2 %s" $values.javaOptions | quote }}
+              value: {{ printf "-Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1 %s" $values.javaOptions | quote }}
             {{- if eq $kind "server" }}
             # Huge pages for the buffer shorten the flush and the exit. See docs/storage.md.
             - name: GLIBC_TUNABLES

@@ -22,8 +22,10 @@ rules:
     resources: [pods]
     verbs: [delete]
     resourceNames:
-      {{- range until (int .Values.server.replicas) }}
-      - {{ $.Release.Name }}-server-{{ . }}
+      {{- range $kind := list "coordinator" "server" }}
+      {{- range until (int (get $.Values $kind).replicas) }}
+      - {{ $.Release.Name }}-{{ $kind }}-{{ . }}
+      {{- end }}
       {{- end }}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
@@ -73,14 +75,12 @@ spec:
       containers:
         - name: upgrade
           {{- include "faro.container" . | nindent 10 }}
-          command: [/etc/faro/upgrade/upgrade-servers]
+          command: [/etc/faro/upgrade/upgrade-pods]
           env:
             - name: FARO_ADMIN_CONFIG
               value: /etc/faro/upgrade/admin.properties
-            - name: STATEFUL_SET
-              value: {{ .Release.Name }}-server
-            - name: POD_SELECTOR
-              value: app.kubernetes.io/instance={{ .Release.Name }},app.kubernetes.io/component=server
+            - name: RELEASE
+              value: {{ .Release.Name | quote }}
             - name: WAVE_SIZE
               value: {{ .Values.upgrade.waveSize | quote }}
             - name: LOCK_TIME_TO_LIVE

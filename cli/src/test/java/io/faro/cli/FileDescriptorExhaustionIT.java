@@ -79,7 +79,7 @@ class FileDescriptorExhaustionIT {
 
   @Test
   void serversLoseNothingAndRecoverTheirDisks() throws Exception {
-    Programs.assumeInstalled("prlimit");
+    Programs.findOrSkip("prlimit");
     cluster = LocalCluster.start(Clusters.createSpec(directory).serverCount(2).build());
     List<LocalNode> servers = cluster.getServers();
     try (TestApplication writer = new TestApplication(cluster.getClientProperties(), "writer");
@@ -114,7 +114,7 @@ class FileDescriptorExhaustionIT {
 
   @Test
   void coordinatorsElectALeaderAfterTheyCouldNotSaveTheirVotes() throws Exception {
-    Programs.assumeInstalled("prlimit");
+    Programs.findOrSkip("prlimit");
     cluster =
         LocalCluster.start(
             Clusters.createSpec(directory).serverCount(2).coordinatorCount(3).build());
@@ -152,7 +152,7 @@ class FileDescriptorExhaustionIT {
 
   @Test
   void coordinatorContinuesAfterItCouldNotStartALogSegment() throws Exception {
-    Programs.assumeInstalled("prlimit");
+    Programs.findOrSkip("prlimit");
     cluster = LocalCluster.start(Clusters.createSpec(directory).serverCount(2).build());
     LocalNode coordinator = cluster.getCoordinators().get(0);
     Credential credential =

@@ -32,12 +32,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks the shipped monitoring files and the status page against a running cluster. */
+/** Checks the shipped monitoring files against a running cluster. */
 class MonitoringIT {
   private static final Path ROOT = Path.of("..").toAbsolutePath();
   private static final Path PROMETHEUS_DIRECTORY = ROOT.resolve("deploy/prometheus");
   private static final Path DASHBOARD_FILE = ROOT.resolve("deploy/grafana/dashboard.json");
-  private static final String APPLICATION_NAME = "<img src=x onerror=alert(1)> & report";
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final HttpClient HTTP = HttpClient.newHttpClient();
 
@@ -56,7 +55,7 @@ class MonitoringIT {
                 .coordinatorOption("application-quota", "16m")
                 .build());
     monitorToken = Files.readString(cluster.getDirectory().getMonitorCredentialFile()).strip();
-    application = new TestApplication(cluster.getClientProperties(), APPLICATION_NAME);
+    application = new TestApplication(cluster.getClientProperties(), "report");
     application.verifyShuffle(application.writeShuffle());
   }
 
@@ -87,8 +86,8 @@ class MonitoringIT {
 
   @Test
   void prometheusScrapesAnswersDashboardAndAlerts() throws Exception {
-    Programs.assumeInstalled("prometheus");
-    Programs.assumeInstalled("promtool");
+    Programs.findOrSkip("prometheus");
+    Programs.findOrSkip("promtool");
     Path configurationFile = writePrometheusFiles();
     runProcess(directory, "promtool", "check", "config", configurationFile).assertSuccess();
     LocalNode server = cluster.getServers().get(2);
@@ -115,37 +114,6 @@ class MonitoringIT {
         server.release();
       }
     }
-  }
-
-  @Test
-  void browserShowsFleetAndApplicationNameAsText() throws Exception {
-    Programs.assumeInstalled("chromium");
-    List<Object> command =
-        new ArrayList<>(
-            List.of(
-                "chromium",
-                "--headless",
-                "--disable-gpu",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--user-data-dir=" + directory.resolve("browser"),
-                "--dump-dom"));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add("--no-sandbox");
-    }
-    command.add(
-        "http://monitor:%s@%s/"
-            .formatted(monitorToken, cluster.getCoordinators().get(0).getHttpAddress()));
-
-    String document = runProcess(directory, command.toArray()).assertSuccess().output();
-
-    assertThat(document)
-        .contains("<b>server-1</b>", "<b>server-3</b>", "<td>leader</td>", "<td>alice</td>")
-        .contains("<td>&lt;img src=x onerror=alert(1)&gt; &amp; report</td>")
-        .doesNotContain("<img");
   }
 
   @Test

@@ -30,14 +30,9 @@ final class ServerRoutes {
     ServerRoutes routes = new ServerRoutes(server, platform);
     return List.of(
         new HttpRoute("/health", false, () -> routes.reportPhase(phase -> true)),
+        // A draining server must count against a Kubernetes disruption budget.
         new HttpRoute(
-            "/ready",
-            false,
-            () ->
-                routes.reportPhase(
-                    phase ->
-                        phase == ServerPhase.SERVER_PHASE_SERVING
-                            || phase == ServerPhase.SERVER_PHASE_DRAINING)),
+            "/ready", false, () -> routes.reportPhase(ServerPhase.SERVER_PHASE_SERVING::equals)),
         new HttpRoute("/metrics", true, routes::scrapeMetrics));
   }
 

@@ -18,6 +18,7 @@ import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.DiskRequest;
+import io.faro.transport.proto.DrainOrder;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
@@ -219,6 +220,21 @@ class RequestTest extends ClusterFixture {
             "faro_server_phase{phase=\"serving\"} 1",
             "faro_server_requests_total{method=\"push\"} 1",
             "faro_server_disk_healthy{directory=\"" + cluster.getDirectory(1) + "\"} 1");
+  }
+
+  @Test
+  void isHealthyButNotReadyWhileItDrains() {
+    List<HttpRoute> routes = ServerRoutes.create(cluster.getServer(1), cluster.platform);
+    long incarnation = cluster.getServer(1).getIncarnation();
+
+    applyOrders(
+        HeartbeatResponse.newBuilder()
+            .setDrainOrder(
+                DrainOrder.newBuilder().setIncarnation(incarnation).setAwaitSignal(true)));
+
+    assertThat(getResponse(routes, "/ready"))
+        .isEqualTo(HttpRoute.Response.ofText(503, "draining\n"));
+    assertThat(getResponse(routes, "/health").status()).isEqualTo(200);
   }
 
   /** Returns after the server has applied {@code orders}, which the next heartbeat proves. */

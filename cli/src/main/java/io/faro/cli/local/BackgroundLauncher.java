@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -36,7 +37,7 @@ public final class BackgroundLauncher {
     }
     Files.createDirectories(directory.path());
     List<String> command = new ArrayList<>();
-    command.add(isOnPath("setsid") ? "setsid" : "nohup");
+    command.add(findOnPath("setsid").isPresent() ? "setsid" : "nohup");
     command.add(JavaCommand.getExecutable());
     command.addAll(JavaCommand.readOptions(JavaCommand.COMMAND_OPTIONS_FILE));
     command.addAll(ClassDataArchive.getJvmOptions(JavaCommand.getClassPath()));
@@ -81,8 +82,10 @@ public final class BackgroundLauncher {
   }
 
   /** Returns whether a directory of the environment variable PATH holds {@code executable}. */
-  public static boolean isOnPath(String executable) {
+  public static Optional<Path> findOnPath(String executable) {
     return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, executable)));
+        .map(directory -> Path.of(directory, executable))
+        .filter(Files::isExecutable)
+        .findFirst();
   }
 }

@@ -1,0 +1,121 @@
+package io.faro.cli;
+
+import static io.faro.cli.support.Waits.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.cli.support.KubernetesControlPlane;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Installs and upgrades the chart against a real control plane. Each test has its own release. */
+class HelmChartIT {
+  private static final Path CHART = Path.of("../deploy/helm/faro").toAbsolutePath();
+  private static final String READY =
+      "{\"phase\":\"Running\",\"conditions\":[{\"type\":\"Ready\",\"status\":\"True\"}]}";
+
+  private static KubernetesControlPlane kubernetes;
+
+  @BeforeAll
+  static void startControlPlane(@TempDir Path directory) throws Exception {
+    kubernetes = new KubernetesControlPlane(directory);
+    kubernetes.start();
+  }
+
+  @AfterAll
+  static void stopControlPlane() {
+    kubernetes.close();
+  }
+
+  @Test
+  void runsTheInitJobUntilItHasSucceededOnce() throws Exception {
+    kubernetes
+        .runCommand("helm install retry " + CHART + " --set image=wrong --timeout 1s")
+        .assertFailure(1, "pre-install");
+    runChecked("helm uninstall retry");
+
+    Process install = kubernetes.startCommand("helm install retry " + CHART + " --set image=right");
+    String initPod =
+        await()
+            .until(
+                () ->
+                    runChecked(
+                        "kubectl get pods -o jsonpath={.items[?(@.spec.containers[0].image==\"right\")].metadata.name}"),
+                name -> !name.isEmpty());
+    assertThat(initPod).startsWith("retry-init-");
+    setPodStatus(initPod, "{\"phase\":\"Succeeded\"}");
+    assertThat(install.waitFor()).as(kubernetes.readLog(install)).isZero();
+    runChecked("kubectl wait pvc data-0-retry-coordinator-1 --for create --timeout 3m");
+
+    runChecked("helm uninstall retry");
+    runChecked("helm install retry " + CHART + " --set image=right");
+    assertThat(runChecked("helm get hooks retry"))
+        .contains("retry-upgrade")
+        .doesNotContain("retry-init");
+  }
+
+  @Test
+  void replacesACoordinatorOnlyWhileAllAreReady() throws Exception {
+    runChecked("helm install quorum " + CHART + " --no-hooks --set image=faro");
+    setPodStatus("quorum-coordinator-1", READY);
+    setPodStatus("quorum-coordinator-2", READY);
+    List<String> oldIds = getCoordinatorIds();
+
+    runChecked(
+        "helm upgrade quorum "
+            + CHART
+            + " --no-hooks --reuse-values --set coordinator.javaOptions=-Xmx2g");
+    Process job = kubernetes.startCommand("RELEASE=quorum " + CHART.resolve("files/upgrade-pods"));
+    await().until(() -> kubernetes.readLog(job).contains("Waiting until all 3 coordinators"));
+    assertThat(getCoordinatorIds()).isEqualTo(oldIds);
+
+    setPodStatus("quorum-coordinator-0", READY);
+    for (int index = 0; index < oldIds.size(); index++) {
+      String oldId = oldIds.get(index);
+      await().until(() -> !getCoordinatorIds().contains(oldId));
+      assertThat(getCoordinatorIds()).containsAll(oldIds.subList(index + 1, oldIds.size()));
+      setPodStatus("quorum-coordinator-" + index, READY);
+    }
+    assertThat(job.waitFor()).as(kubernetes.readLog(job)).isZero();
+    runChecked(
+        "kubectl auth can-i delete pods/quorum-coordinator-2 --as system:serviceaccount:default:quorum-upgrade");
+  }
+
+  @Test
+  void refusesAChangedDiskSizeBeforeAnyChange() throws Exception {
+    runChecked(
+        "helm install disks " + CHART + " --no-hooks --set image=old --set server.diskSize=1024Gi");
+    String upgrade = "helm upgrade disks " + CHART + " --no-hooks --reuse-values --set image=new";
+    String getImage =
+        "kubectl get statefulset disks-coordinator -o jsonpath={.spec.template.spec.containers[0].image}";
+
+    kubernetes
+        .runCommand(upgrade + " --set server.diskSize=2Ti")
+        .assertFailure(1, "fixed at installation", "1024Gi", "2Ti");
+    assertThat(runChecked(getImage)).isEqualTo("old");
+
+    runChecked(upgrade);
+    assertThat(runChecked(getImage)).isEqualTo("new");
+  }
+
+  private static List<String> getCoordinatorIds() throws Exception {
+    String selector = "app.kubernetes.io/instance=quorum,app.kubernetes.io/component=coordinator";
+    return List.of(
+        runChecked("kubectl get pods -l " + selector + " -o jsonpath={.items[*].metadata.uid}")
+            .split(" "));
+  }
+
+  private static void setPodStatus(String pod, String statusJson) throws Exception {
+    runChecked("kubectl wait pod " + pod + " --for create --timeout 3m");
+    runChecked(
+        "kubectl patch pod %s --subresource status -p {\"status\":%s}".formatted(pod, statusJson));
+  }
+
+  /** Returns the output of {@code commandLine}, which must succeed. */
+  private static String runChecked(String commandLine) throws Exception {
+    return kubernetes.runCommand(commandLine).assertSuccess().output();
+  }
+}
