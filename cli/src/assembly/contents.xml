@@ -15,15 +15,20 @@
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
-        <include>README.md</include>
+        <include>CONTRIBUTING.md</include>
         <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
     </fileSet>
   </fileSets>
   <files>
+    <file>
+      <source>src/main/distribution/README.md</source>
+      <outputDirectory>.</outputDirectory>
+    </file>
     <file>
       <source>../spark/target/faro-spark.jar</source>
       <outputDirectory>spark</outputDirectory>

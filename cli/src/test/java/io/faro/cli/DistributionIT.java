@@ -12,6 +12,7 @@ import io.faro.cli.local.PortReservations;
 import io.faro.cli.supervisor.PidFile;
 import io.faro.cli.support.Builds;
 import io.faro.cli.support.CommandResult;
+import io.faro.cli.support.MarkdownLinks;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Version;
 import java.io.IOException;
@@ -105,6 +106,16 @@ class DistributionIT {
     long launcherPid = PidFile.findOwner(clusterDirectory.getLauncherPidFile()).orElseThrow();
     ProcessHandle.of(launcherPid).orElseThrow().destroyForcibly();
     await().until(() -> getLocalStatus().findValues("pid").stream().allMatch(JsonNode::isNull));
+  }
+
+  @Test
+  void documentsNameOnlyFilesThatExist() throws IOException {
+    assertThat(MarkdownLinks.findBrokenLinks(home)).isEmpty();
+    assertThat(MarkdownLinks.findBrokenLinks(Path.of(".."))).isEmpty();
+    assertThat(home.resolve("README.md"))
+        .content()
+        .contains("bin/faro local start")
+        .doesNotContain("bin/faro demo", "bin/faro-bench", "mvn ");
   }
 
   /** Follows docs/deployment.md, with one coordinator and one server. */
