@@ -3,6 +3,7 @@ package io.faro.coordinator;
 import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.leader.CoordinatorService;
+import io.faro.coordinator.page.PageRoutes;
 import io.faro.coordinator.raft.GroupBootstrap;
 import io.faro.coordinator.raft.RaftNode;
 import io.faro.coordinator.state.ClusterState;
@@ -23,7 +24,6 @@ import io.faro.transport.http.HttpRoute;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
-import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorCounters;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcServer;
@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -48,16 +47,13 @@ public final class CoordinatorProcess {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   private final Configuration configuration;
-  private final Function<ClusterStatus, String> statusPage;
   private final CompletableFuture<StopRequest> stopRequest = new CompletableFuture<>();
 
   /** Why the process stops. {@code targetVersion} is empty unless an upgrade ordered it. */
   private record StopRequest(int exitCode, String targetVersion) {}
 
-  private CoordinatorProcess(
-      Configuration configuration, Function<ClusterStatus, String> statusPage) {
+  private CoordinatorProcess(Configuration configuration) {
     this.configuration = configuration;
-    this.statusPage = statusPage;
   }
 
   /**
@@ -100,15 +96,13 @@ public final class CoordinatorProcess {
    * Serves until SIGTERM, an upgrade's restart order, removal from the group or a failure.
    *
    * @param networkDecorator applies to RPC connections, and not to the HTTP endpoint
-   * @param statusPage renders the HTML page of the HTTP endpoint
    * @return one of the exit codes of {@link NodeLifecycle}
    */
   public static int run(
       Configuration configuration,
       UnaryOperator<Network> networkDecorator,
-      NodeLifecycle lifecycle,
-      Function<ClusterStatus, String> statusPage) {
-    CoordinatorProcess process = new CoordinatorProcess(configuration, statusPage);
+      NodeLifecycle lifecycle) {
+    CoordinatorProcess process = new CoordinatorProcess(configuration);
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     // Halting replaces the exit code 143 of SIGTERM with the actual one.
     Runtime.getRuntime()
@@ -213,17 +207,8 @@ public final class CoordinatorProcess {
                         ? HttpRoute.Response.ofText(200, "ready\n")
                         : HttpRoute.Response.ofText(503, "joining or catching up\n"))),
         new HttpRoute("/metrics", true, () -> metrics.scrape(renderer)),
-        new HttpRoute(
-            "/",
-            true,
-            () ->
-                service
-                    .fetchStatus()
-                    .thenApplyAsync(
-                        status ->
-                            new HttpRoute.Response(
-                                200, "text/html; charset=utf-8", statusPage.apply(status)),
-                        renderer)));
+        PageRoutes.createPageRoute(service::fetchStatus, renderer),
+        PageRoutes.createScriptRoute());
   }
 
   /** Returns whether this is the first request, which decides the exit code. */

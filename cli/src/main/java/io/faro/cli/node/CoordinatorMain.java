@@ -2,7 +2,6 @@ package io.faro.cli.node;
 
 import io.faro.coordinator.CoordinatorProcess;
 import io.faro.coordinator.config.CoordinatorOptions;
-import io.faro.coordinator.page.StatusPage;
 import io.faro.transport.net.Network;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -32,6 +31,6 @@ public final class CoordinatorMain {
         entries,
         CoordinatorOptions.ALL,
         (configuration, lifecycle) ->
-            CoordinatorProcess.run(configuration, decorateNetwork, lifecycle, StatusPage::render));
+            CoordinatorProcess.run(configuration, decorateNetwork, lifecycle));
   }
 }

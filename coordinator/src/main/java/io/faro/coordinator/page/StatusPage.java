@@ -5,8 +5,6 @@ import static io.faro.transport.Display.formatEnum;
 import static io.faro.transport.Display.formatMillis;
 import static io.faro.transport.Display.formatTotalBytes;
 import static io.faro.transport.Display.sumDisks;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -20,51 +18,70 @@ import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
 import io.faro.transport.proto.WaitTimes;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Renders the status page. It has no scripts, and reloads itself. */
-public final class StatusPage {
-  private static final Html STYLE = Html.of(readResource("status.css"));
+/** Renders the status page, which {@code status.js} refreshes. */
+final class StatusPage {
+  private static final int MAX_LISTED_PROBLEMS = 10;
 
   /** A larger fleet fills several screens, so it follows the other sections. */
   private static final int LARGE_FLEET_SERVER_COUNT = 60;
 
   private StatusPage() {}
 
-  public static String render(ClusterStatus status) {
+  static String render(ClusterStatus status) {
     Html fleet = renderFleet(status.getServersList());
     boolean fleetIsLarge = status.getServersCount() > LARGE_FLEET_SERVER_COUNT;
+    return renderDocument(
+        "cluster " + status.getClusterId(),
+        Html.concat(
+            Stream.of(
+                renderHealth(HealthProblems.findProblems(status)),
+                renderTotals(status),
+                renderUpgrade(status.getUpgrade()),
+                renderLocks(status),
+                fleetIsLarge ? Html.EMPTY : fleet,
+                renderApplications(status.getLargestApplicationsList()),
+                renderCoordinators(status),
+                fleetIsLarge ? fleet : Html.EMPTY)));
+  }
+
+  static String renderFailure(String reason) {
+    return renderDocument(
+        "", renderSection("Status unavailable", Html.of("<p class=\"error\">%s</p>", reason)));
+  }
+
+  private static String renderDocument(String subtitle, Html content) {
     return Html.of(
             """
             <!doctype html>
             <html lang="en">
             <meta charset="utf-8">
             <meta name="viewport" content="width=device-width, initial-scale=1">
-            <meta http-equiv="refresh" content="3">
             <link rel="icon" href="data:,">
             <title>Faro status</title>
             <style>%s</style>
-            <header><h1>Faro</h1><span>cluster %s</span></header>
+            <script src="status.js" defer></script>
+            <header><h1>Faro</h1><span>%s</span></header>
             %s
             </html>
             """,
-            STYLE,
-            status.getClusterId(),
-            Html.concat(
-                Stream.of(
-                    renderTotals(status),
-                    renderUpgrade(status.getUpgrade()),
-                    renderLocks(status),
-                    fleetIsLarge ? Html.EMPTY : fleet,
-                    renderApplications(status.getLargestApplicationsList()),
-                    renderCoordinators(status),
-                    fleetIsLarge ? fleet : Html.EMPTY)))
+            Html.of(PageResources.STYLE), subtitle, content)
         .toString();
+  }
+
+  private static Html renderHealth(List<String> problems) {
+    if (problems.isEmpty()) {
+      return Html.of("<section class=\"health\"><h2>Healthy</h2></section>");
+    }
+    return Html.of(
+        "<section class=\"health faulty\"><h2>%s %s</h2>%s</section>",
+        problems.size(),
+        problems.size() == 1 ? "problem" : "problems",
+        Html.concat(
+            problems.stream().limit(MAX_LISTED_PROBLEMS).map(text -> Html.of("<p>%s</p>", text))));
   }
 
   private static Html renderTotals(ClusterStatus status) {
@@ -144,13 +161,14 @@ public final class StatusPage {
   private static Html renderServer(ServerStatus server) {
     ServerLoad load = server.getLoad();
     String state = Display.formatState(server);
+    List<String> faults = HealthProblems.findFaults(server);
     long diskCapacity = sumDisks(server, DiskReport::getCapacityBytes);
     return Html.of(
         """
         <div class="server %s" title="%s, id %s, %s"><b>%s</b>
         <small><span>%s</span><span>%s</span></small>%s%s%s</div>\
         """,
-        state,
+        faults.isEmpty() ? state : "faulty",
         server.getName(),
         server.getServerId(),
         server.getAddress(),
@@ -160,9 +178,8 @@ public final class StatusPage {
         renderUsage("buffer", load.getDirtyBytes(), load.getBufferCapacityBytes()),
         renderUsage(
             "disk", diskCapacity - sumDisks(server, DiskReport::getFreeBytes), diskCapacity),
-        server.getFailure().isEmpty()
-            ? Html.EMPTY
-            : Html.of("<small class=\"error\">%s</small>", server.getFailure()));
+        Html.concat(
+            faults.stream().map(fault -> Html.of("<small class=\"error\">%s</small>", fault))));
   }
 
   private static Html renderUsage(String label, long usedBytes, long capacityBytes) {
@@ -174,7 +191,8 @@ public final class StatusPage {
 
   private static Html renderLocks(ClusterStatus status) {
     if (status.getLocksCount() == 0) {
-      return Html.EMPTY;
+      // An element in its position lets a refresh keep the nodes of the later sections.
+      return Html.of("<section hidden></section>");
     }
     Stream<Html> rows =
         status.getLocksList().stream()
@@ -205,8 +223,10 @@ public final class StatusPage {
                 "Engine id",
                 "Stored",
                 "Flow control wait",
+                "Push wait",
                 "Redirect wait",
-                "Read wait"));
+                "Fetch wait",
+                "Unavailable wait"));
   }
 
   private static Html renderApplication(ApplicationStatus application) {
@@ -222,7 +242,9 @@ public final class StatusPage {
             formatBytes(application.getStoredBytes()),
             application.getOverQuota() ? "over quota" : ""),
         formatMillis(waits.getFlowControlMillis()),
+        formatMillis(waits.getPushMillis()),
         formatMillis(waits.getWriteRedirectMillis()),
+        formatMillis(waits.getFetchMillis()),
         formatMillis(waits.getReadUnavailableMillis()));
   }
 
@@ -234,7 +256,10 @@ public final class StatusPage {
                     Html.createRow(
                         "td",
                         coordinator.getAddress(),
-                        formatEnum(coordinator.getState()),
+                        HealthProblems.isVoting(coordinator)
+                            ? formatEnum(coordinator.getState())
+                            : Html.of(
+                                "<b class=\"error\">%s</b>", formatEnum(coordinator.getState())),
                         coordinator.getVersion(),
                         coordinator.getDetail()));
     return renderSection(
@@ -247,13 +272,5 @@ public final class StatusPage {
 
   private static Html renderTable(Stream<Html> rows, Object... headers) {
     return Html.of("<table>%s%s</table>", Html.createRow("th", headers), Html.concat(rows));
-  }
-
-  private static String readResource(String name) {
-    try (InputStream stream = requireNonNull(StatusPage.class.getResourceAsStream(name))) {
-      return new String(stream.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -7,6 +7,7 @@ import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.MaintenanceLockStatus;
+import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StepState;
@@ -14,6 +15,7 @@ import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
 import io.faro.transport.proto.UpgradeWave;
+import io.faro.transport.proto.WaitTimes;
 import org.junit.jupiter.api.Test;
 
 class StatusPageTest {
@@ -50,6 +52,52 @@ class StatusPageTest {
   }
 
   @Test
+  void listsFailedDisksAndUnreachableNodesFirst() {
+    ServerStatus server = ServerStatus.newBuilder().setName("host-a").setLive(true).build();
+    ClusterStatus healthy =
+        ClusterStatus.newBuilder()
+            .addServers(server)
+            .addServers(ServerStatus.newBuilder().setStatus(MemberStatus.MEMBER_STATUS_MAINTENANCE))
+            .build();
+    DiskReport.Builder disk = DiskReport.newBuilder().setPath("/ssd1").setState("failed");
+    ClusterStatus faulty =
+        healthy.toBuilder()
+            .setServers(0, server.toBuilder().setLoad(ServerLoad.newBuilder().addDisks(disk)))
+            .addServers(ServerStatus.newBuilder().setName("host-b"))
+            .addCoordinators(CoordinatorStatus.newBuilder().setAddress("host-c:9700"))
+            .build();
+
+    assertThat(StatusPage.render(healthy)).contains("<h2>Healthy</h2>");
+    assertThat(StatusPage.render(faulty))
+        .containsSubsequence(
+            "<h2>3 problems</h2>",
+            "Coordinator host-c:9700 is unreachable.",
+            "host-a: disk /ssd1 is failed",
+            "Server host-b is unreachable.",
+            "servers serving",
+            "class=\"server faulty\"");
+  }
+
+  @Test
+  void showsEveryWaitTime() {
+    WaitTimes waits =
+        WaitTimes.newBuilder()
+            .setFlowControlMillis(11_000)
+            .setPushMillis(12_000)
+            .setWriteRedirectMillis(13_000)
+            .setFetchMillis(14_000)
+            .setReadUnavailableMillis(15_000)
+            .build();
+    ClusterStatus status =
+        ClusterStatus.newBuilder()
+            .addLargestApplications(ApplicationStatus.newBuilder().setWaitTimes(waits))
+            .build();
+
+    assertThat(StatusPage.render(status))
+        .containsSubsequence("11.0s", "12.0s", "13.0s", "14.0s", "15.0s");
+  }
+
+  @Test
   void escapesEveryText() {
     String text = "\"'><script>%s</script>";
     ClusterStatus status =
@@ -79,6 +127,7 @@ class StatusPageTest {
 
     assertThat(StatusPage.render(status))
         .contains("&quot;&#39;&gt;&lt;script&gt;%s&lt;/script&gt;")
-        .doesNotContain("<script", "\"'");
+        .containsOnlyOnce("<script")
+        .doesNotContain("\"'");
   }
 }

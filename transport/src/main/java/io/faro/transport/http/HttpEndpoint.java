@@ -41,9 +41,10 @@ import java.util.function.Supplier;
 public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> {
   private static final int CONNECTION_TIMEOUT_SECONDS = 30;
 
-  /** Pages may have inline styles and images, and no scripts. */
+  /** Pages may have inline styles and images. Scripts and their requests must be of this origin. */
   private static final String CONTENT_SECURITY_POLICY =
-      "default-src 'none'; style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
+      "default-src 'none'; script-src 'self'; connect-src 'self';"
+          + " style-src 'unsafe-inline'; img-src data:; frame-ancestors 'none'";
 
   private final Supplier<KeyRing> keyRing;
   private final List<HttpRoute> routes;

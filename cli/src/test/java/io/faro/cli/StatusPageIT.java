@@ -1,0 +1,128 @@
+package io.faro.cli;
+
+import static io.faro.cli.support.CommandResult.runAdmin;
+import static io.faro.cli.support.Waits.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalNode;
+import io.faro.cli.support.Builds;
+import io.faro.cli.support.Clusters;
+import io.faro.cli.support.Programs;
+import io.faro.cli.support.TestApplication;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+
+/** Keeps the status page open in Chromium while its coordinator fails and changes. */
+class StatusPageIT {
+  private static final String APPLICATION_NAME = "<img src=x onerror=alert(1)> & report";
+
+  private LocalCluster cluster;
+  private ChromeDriver browser;
+
+  @BeforeEach
+  void startClusterAndBrowser(@TempDir Path directory) throws Exception {
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(Programs.findOrSkip("chromium").toFile())
+            .addArguments(
+                "--headless",
+                "--window-size=500,400",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync");
+    if (System.getProperty("user.name").equals("root")) {
+      options.addArguments("--no-sandbox");
+    }
+    browser =
+        new ChromeDriver(
+            new ChromeDriverService.Builder()
+                .usingDriverExecutable(Programs.findOrSkip("chromedriver").toFile())
+                .build(),
+            options);
+    cluster =
+        LocalCluster.start(
+            Clusters.createSpec(directory).serverCount(2).coordinatorCount(3).build());
+    String token = Files.readString(cluster.getDirectory().getMonitorCredentialFile()).strip();
+    browser.get(
+        "http://monitor:%s@%s/"
+            .formatted(token, cluster.getCoordinators().get(0).getHttpAddress()));
+    waitUntilCurrent("Healthy");
+  }
+
+  @AfterEach
+  void stopClusterAndBrowser() {
+    try (LocalCluster unused = cluster) {
+      if (browser != null) {
+        browser.quit();
+      }
+    }
+  }
+
+  @Test
+  void keepsSelectionAndScrollPositionThroughAHangAndAnUpgrade() throws Exception {
+    browser.executeScript(
+        "getSelection().selectAllChildren(document.querySelector('.server b')); scrollTo(0, 50)");
+    try (TestApplication unused =
+        new TestApplication(cluster.getClientProperties(), APPLICATION_NAME)) {
+      waitUntilCurrent(APPLICATION_NAME);
+      assertThat(browser.executeScript("return document.images.length")).isEqualTo(0L);
+    }
+
+    LocalNode coordinator = cluster.getCoordinators().get(0);
+    coordinator.sendSignal("STOP");
+    try {
+      waitForText("Stale: the coordinator does not answer. Retrying. Updated at");
+    } finally {
+      coordinator.sendSignal("CONT");
+    }
+    waitUntilCurrent("Healthy");
+
+    Builds.install(cluster.getDirectory().getVersionsDirectory(), "99.0.0");
+    runAdmin(cluster, "upgrade start --target-version 99.0.0 --wait").assertSuccess();
+    waitUntilCurrent("Upgrade to 99.0.0 completed");
+    assertThat(browser.executeScript("return getSelection().toString()"))
+        .asString()
+        .matches("server-[12]");
+    assertThat(browser.executeScript("return scrollY > 0")).isEqualTo(true);
+  }
+
+  @Test
+  void recoversFromA503InARefreshAndInAPageLoad() {
+    List<LocalNode> majority = cluster.getCoordinators().subList(1, 3);
+    majority.forEach(LocalNode::killAndHold);
+    waitForText("Stale: HTTP 503");
+    browser.navigate().refresh();
+    waitForText("Status unavailable");
+
+    majority.get(0).release();
+    waitUntilCurrent("Coordinator " + majority.get(1).getAddress() + " is unreachable.");
+    majority.get(1).release();
+    waitUntilCurrent("Healthy");
+  }
+
+  private void waitForText(String expectedText) {
+    await().untilAsserted(() -> assertThat(getPageText()).contains(expectedText));
+  }
+
+  private void waitUntilCurrent(String expectedText) {
+    await()
+        .untilAsserted(
+            () -> assertThat(getPageText()).startsWith("Updated at").contains(expectedText));
+  }
+
+  private String getPageText() {
+    return (String) browser.executeScript("return document.documentElement.innerText");
+  }
+}

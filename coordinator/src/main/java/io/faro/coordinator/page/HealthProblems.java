@@ -1,0 +1,83 @@
+package io.faro.coordinator.page;
+
+import static io.faro.transport.Display.formatBytes;
+import static io.faro.transport.Display.formatEnum;
+import static io.faro.transport.Display.formatState;
+
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorState;
+import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/** Finds the conditions that need an operator's attention. A planned restart is not one. */
+final class HealthProblems {
+  private static final Set<String> USABLE_DISK_STATES = Set.of("healthy", "draining", "drained");
+
+  private HealthProblems() {}
+
+  /** Returns one sentence for each problem of {@code status}. */
+  static List<String> findProblems(ClusterStatus status) {
+    List<String> problems = new ArrayList<>();
+    for (CoordinatorStatus coordinator : status.getCoordinatorsList()) {
+      if (!isVoting(coordinator)) {
+        problems.add(
+            "Coordinator %s is %s."
+                .formatted(coordinator.getAddress(), formatEnum(coordinator.getState())));
+      }
+    }
+    if (status.getUpgrade().getFailed()) {
+      problems.add("A failure has paused the upgrade.");
+    }
+    if (status.getServersCount() == 0) {
+      problems.add("No server has registered.");
+    }
+    long underReplicatedBytes =
+        status.getServersList().stream().mapToLong(ServerStatus::getUnderReplicatedBytes).sum();
+    if (underReplicatedBytes > 0) {
+      problems.add(formatBytes(underReplicatedBytes) + " wait for a second copy.");
+    }
+    for (ApplicationStatus application : status.getLargestApplicationsList()) {
+      if (application.getOverQuota()) {
+        problems.add("Application %s is over quota.".formatted(application.getName()));
+      }
+    }
+    for (ServerStatus server : status.getServersList()) {
+      if (isDown(server)) {
+        problems.add("Server %s is %s.".formatted(server.getName(), formatState(server)));
+      } else {
+        findFaults(server).forEach(fault -> problems.add(server.getName() + ": " + fault));
+      }
+    }
+    return problems;
+  }
+
+  /** Returns the failed drain or flush and the unusable disks that {@code server} reports. */
+  static List<String> findFaults(ServerStatus server) {
+    List<String> faults = new ArrayList<>();
+    if (!server.getFailure().isEmpty()) {
+      faults.add(server.getFailure());
+    }
+    for (DiskReport disk : server.getLoad().getDisksList()) {
+      if (!USABLE_DISK_STATES.contains(disk.getState())) {
+        faults.add("disk %s is %s".formatted(disk.getPath(), disk.getState()));
+      }
+    }
+    return faults;
+  }
+
+  static boolean isVoting(CoordinatorStatus coordinator) {
+    return coordinator.getState() == CoordinatorState.COORDINATOR_STATE_LEADER
+        || coordinator.getState() == CoordinatorState.COORDINATOR_STATE_FOLLOWER;
+  }
+
+  private static boolean isDown(ServerStatus server) {
+    return server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD
+        || (server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE && !server.getLive());
+  }
+}
