@@ -37,6 +37,9 @@ public record ServerStatus(
             .setPushedBytes(counters.get(Counter.PUSHED_BYTES))
             .setFetchedBytes(counters.get(Counter.FETCHED_BYTES))
             .setFlushedBytes(storage.flushedBytes())
+            .setMemoryReadBytes(storage.memoryReadBytes())
+            .setDiskReadBytes(storage.diskReadBytes())
+            .setRelocatedBytes(storage.relocatedBytes())
             .setDiskBytesPerSecond(storage.diskBytesPerSecond())
             .setConnectionCount(connectionCount);
     for (DiskStatus disk : disks) {

@@ -5,12 +5,18 @@ package io.faro.testing.harness;
  *
  * @param pushedBytes the total of all copies since sampling began, across restarts
  * @param fetchedBytes likewise
+ * @param memoryReadBytes likewise; 0 for servers that do not report it
+ * @param diskReadBytes likewise
+ * @param diskWrittenBytes flushed and relocated bytes, likewise
  * @param meanDirtyFraction the share of the buffer that is not yet on disk
  */
 public record FleetSample(
     long epochMillis,
     long pushedBytes,
     long fetchedBytes,
+    long memoryReadBytes,
+    long diskReadBytes,
+    long diskWrittenBytes,
     double meanDirtyFraction,
     double maxDirtyFraction,
     int serverCount,

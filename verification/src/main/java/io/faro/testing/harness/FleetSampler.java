@@ -13,6 +13,9 @@ public final class FleetSampler {
   private final Map<Long, ServerLoad> loadsByIncarnation = new HashMap<>();
   private long pushedBytes;
   private long fetchedBytes;
+  private long memoryReadBytes;
+  private long diskReadBytes;
+  private long diskWrittenBytes;
 
   public static double computeDirtyFraction(ServerLoad load) {
     return (double) load.getDirtyBytes() / Math.max(1, load.getBufferCapacityBytes());
@@ -34,6 +37,10 @@ public final class FleetSampler {
       }
       pushedBytes += load.getPushedBytes() - previousLoad.getPushedBytes();
       fetchedBytes += load.getFetchedBytes() - previousLoad.getFetchedBytes();
+      memoryReadBytes += load.getMemoryReadBytes() - previousLoad.getMemoryReadBytes();
+      diskReadBytes += load.getDiskReadBytes() - previousLoad.getDiskReadBytes();
+      diskWrittenBytes += load.getFlushedBytes() - previousLoad.getFlushedBytes();
+      diskWrittenBytes += load.getRelocatedBytes() - previousLoad.getRelocatedBytes();
       dirtyFractions.accept(computeDirtyFraction(load));
       servingCount += server.getPhase() == ServerPhase.SERVER_PHASE_SERVING ? 1 : 0;
     }
@@ -41,6 +48,9 @@ public final class FleetSampler {
         System.currentTimeMillis(),
         pushedBytes,
         fetchedBytes,
+        memoryReadBytes,
+        diskReadBytes,
+        diskWrittenBytes,
         dirtyFractions.getAverage(),
         Math.max(0, dirtyFractions.getMax()),
         status.getServersCount(),

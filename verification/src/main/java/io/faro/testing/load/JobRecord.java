@@ -17,7 +17,7 @@ public record JobRecord(
     double seconds,
     @Nullable JobOutcome outcome,
     @Nullable String failure) {
-  private static final long JOB_TIMEOUT_MINUTES = 10;
+  private static final long JOB_TIMEOUT_MILLIS = TimeUnit.MINUTES.toMillis(10);
 
   /** Runs {@code job}, which arrives now. The future never fails. */
   public static CompletableFuture<JobRecord> measureJob(Engine engine, JobSpec job) {
@@ -31,7 +31,7 @@ public record JobRecord(
       JobSpec job, long arrivalNanos, CompletableFuture<JobOutcome> run) {
     long arrivalEpochMillis =
         System.currentTimeMillis() - (System.nanoTime() - arrivalNanos) / 1_000_000;
-    return run.orTimeout(JOB_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+    return run.orTimeout(JOB_TIMEOUT_MILLIS + job.pacing().readDelayMillis(), TimeUnit.MILLISECONDS)
         .handle(
             (outcome, failure) ->
                 new JobRecord(

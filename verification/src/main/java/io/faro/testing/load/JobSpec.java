@@ -51,6 +51,13 @@ public record JobSpec(
         seed, mapCount, partitionCount, byteCount, taskSlotCount, skew, newPacing, extraAttempts);
   }
 
+  /** Returns this job with {@code delayMillis} more between its last commit and its first read. */
+  public JobSpec addReadDelay(long delayMillis) {
+    return withPacing(
+        new Pacing(
+            pacing.mapMillis(), pacing.readDelayMillis() + delayMillis, pacing.reduceMillis()));
+  }
+
   public JobSpec withExtraAttempts(ExtraAttempts attempts) {
     return new JobSpec(
         seed, mapCount, partitionCount, byteCount, taskSlotCount, skew, pacing, attempts);

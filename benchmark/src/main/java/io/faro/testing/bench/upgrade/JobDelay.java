@@ -3,15 +3,18 @@ package io.faro.testing.bench.upgrade;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.load.JobRecord;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** How much longer a run of a job took than its reference: the job's last undisturbed run. */
+/** How much longer a run of a job took than a reference run of the same job. */
 record JobDelay(JobRecord job, double seconds) {
   /**
-   * Returns the delay of each successful run after the warm-up, except the references themselves
-   * and the runs of jobs that have none.
+   * Returns the delay of each successful run after the warm-up against the job's last undisturbed
+   * run, except for these references themselves and the runs of jobs that have none.
    *
    * @param jobs the runs of each job are in order of arrival
    */
@@ -33,5 +36,34 @@ record JobDelay(JobRecord job, double seconds) {
       }
     }
     return delays;
+  }
+
+  /** Returns the delay of each successful run against its best time in {@code allRuns}. */
+  static List<JobDelay> computeDelaysOverBest(List<JobRecord> jobs, Stream<JobRecord> allRuns) {
+    Map<Long, Double> bestSecondsBySeed =
+        allRuns
+            .filter(job -> job.outcome() != null)
+            .collect(Collectors.toMap(JobRecord::seed, JobRecord::seconds, Math::min));
+    return jobs.stream()
+        .filter(job -> job.outcome() != null)
+        .map(
+            job ->
+                new JobDelay(
+                    job, job.seconds() - bestSecondsBySeed.getOrDefault(job.seed(), job.seconds())))
+        .toList();
+  }
+
+  /** Returns the least delay that the jobs with {@code percent} of the bytes do not exceed. */
+  static double computeByteWeightedPercentile(List<JobDelay> delays, double percent) {
+    double remainingBytes =
+        delays.stream().mapToLong(delay -> delay.job.plannedByteCount()).sum() * percent / 100;
+    for (JobDelay delay :
+        delays.stream().sorted(Comparator.comparingDouble(JobDelay::seconds)).toList()) {
+      remainingBytes -= (double) delay.job.plannedByteCount();
+      if (remainingBytes <= 0) {
+        return delay.seconds;
+      }
+    }
+    return Double.NaN;
   }
 }

@@ -21,27 +21,43 @@ public final class MergeCommand extends Scenario {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = "One recording per shard.")
   private List<Path> recordingFiles = new ArrayList<>();
 
+  @Option(
+      names = "--other-run",
+      paramLabel = "FILE",
+      description = "A recording with the same load, whose times count for each job's best time.")
+  private List<Path> otherRunFiles = new ArrayList<>();
+
   @Option(names = "--plot", description = "A file for the timeline, in SVG.")
   private Path plotFile = Path.of("upgrade-timeline.svg");
 
   @Override
   protected void runScenario(Report report) throws IOException {
-    List<UpgradeRecording> shards = new ArrayList<>();
-    for (Path file : recordingFiles) {
-      shards.add(Json.MAPPER.readValue(file.toFile(), UpgradeRecording.class));
-    }
+    List<UpgradeRecording> shards = readRecordings(recordingFiles);
     UpgradeRecording recording = shards.stream().reduce(UpgradeRecording::merge).orElseThrow();
     if (shards.size() < recording.shardCount()) {
       report.addBrokenPromise(
           "only " + shards.size() + " of " + recording.shardCount() + " shards have a recording");
     }
-    reportRecording(recording, report, plotFile);
+    List<UpgradeRecording> otherRuns = readRecordings(otherRunFiles);
+    if (otherRuns.stream().anyMatch(run -> !run.workload().equals(recording.workload()))) {
+      throw newUsageException("--other-run has another load than " + recording.workload());
+    }
+    reportRecording(recording, otherRuns, report, plotFile);
+  }
+
+  private static List<UpgradeRecording> readRecordings(List<Path> files) throws IOException {
+    List<UpgradeRecording> recordings = new ArrayList<>();
+    for (Path file : files) {
+      recordings.add(Json.MAPPER.readValue(file.toFile(), UpgradeRecording.class));
+    }
+    return recordings;
   }
 
   /** Fills {@code report}, and writes {@code plotFile} if the recording includes shard 0. */
-  static void reportRecording(UpgradeRecording recording, Report report, Path plotFile)
+  static void reportRecording(
+      UpgradeRecording recording, List<UpgradeRecording> otherRuns, Report report, Path plotFile)
       throws IOException {
-    UpgradeAnalysis analysis = new UpgradeAnalysis(recording);
+    UpgradeAnalysis analysis = new UpgradeAnalysis(recording, otherRuns);
     analysis.fillReport(report);
     Fleet fleet = recording.fleet();
     if (fleet != null) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.math3.stat.regression.SimpleRegression;
 
 /** Computes the fields of the upgrade scenario from a recording. */
 final class UpgradeAnalysis {
@@ -29,10 +30,17 @@ final class UpgradeAnalysis {
 
   private final UpgradeRecording recording;
   private final List<JobDelay> delays;
+  private final List<JobDelay> delaysOverBest;
 
-  UpgradeAnalysis(UpgradeRecording recording) {
+  /** A job's best time is the shortest in {@code recording} and {@code otherRuns}. */
+  UpgradeAnalysis(UpgradeRecording recording, List<UpgradeRecording> otherRuns) {
     this.recording = recording;
     this.delays = JobDelay.computeDelays(recording.jobs(), recording.undisturbed());
+    this.delaysOverBest =
+        JobDelay.computeDelaysOverBest(
+            recording.jobs(),
+            Stream.concat(Stream.of(recording), otherRuns.stream())
+                .flatMap(run -> run.jobs().stream()));
   }
 
   List<JobDelay> getDelays() {
@@ -44,12 +52,16 @@ final class UpgradeAnalysis {
         Stream.concat(recording.jobs().stream(), recording.burstJobs().stream()).toList();
     report.addJobs(allJobs);
     report.put("shards", recording.shardIndexes().size());
+    report.put("read_delay_s", recording.workload().readDelaySeconds());
     Fleet fleet = recording.fleet();
     if (fleet != null) {
-      reportDelays(report, fleet.upgrade());
-      reportFleet(report, fleet);
+      UpgradeTargets targets =
+          UpgradeTargets.selectTargets(recording.workload(), fleet.restartDelaySeconds());
+      reportDelays(report, fleet.upgrade(), targets);
+      reportFleet(report, fleet, targets);
+      reportTraffic(report, fleet, allJobs);
     }
-    report.put("noise_p99_s", selectDelays(recording.undisturbed()::contains).getPercentile(99));
+    reportUndisturbedJobs(report);
     Map<Boolean, List<JobRecord>> jobsByMeasured =
         allJobs.stream()
             .collect(
@@ -69,29 +81,66 @@ final class UpgradeAnalysis {
     report.put("top_percent_byte_share", computeTopPercentShare());
   }
 
-  private void reportDelays(Report report, Interval upgrade) {
-    Percentiles disturbed = selectDelays(upgrade::overlaps);
+  private void reportDelays(Report report, Interval upgrade, UpgradeTargets targets) {
+    List<JobDelay> disturbed = selectDelays(delays, upgrade::overlaps);
+    Percentiles percentiles = toPercentiles(disturbed);
     report.put("disturbed_jobs", recording.jobs().stream().filter(upgrade::overlaps).count());
-    report.put("compared_jobs", disturbed.getCount());
-    report.put("added_delay_p50_s", disturbed.getPercentile(50));
-    report.put("added_delay_p99_s", disturbed.getPercentile(99)).expectAtMost(0.5);
-    report.put("added_delay_max_s", disturbed.getPercentile(100));
+    report.put("compared_jobs", disturbed.size());
+    report.put("added_delay_p50_s", percentiles.getPercentile(50));
+    report
+        .put("added_delay_p99_s", percentiles.getPercentile(99))
+        .expectAtMost(targets.delayP99Seconds());
+    Report.Field maxDelay = report.put("added_delay_max_s", percentiles.getPercentile(100));
+    if (Double.isFinite(targets.delayMaxSeconds())) {
+      maxDelay.expectAtMost(targets.delayMaxSeconds());
+    }
     for (SizeClass sizeClass : SIZE_CLASSES) {
       report.put(
           "added_delay_p99_s_" + sizeClass.name(),
-          selectDelays(job -> upgrade.overlaps(job) && sizeClass.contains(job)).getPercentile(99));
+          toPercentiles(selectDelays(disturbed, sizeClass::contains)).getPercentile(99));
+    }
+    report.put("added_delay_p99_s_by_bytes", JobDelay.computeByteWeightedPercentile(disturbed, 99));
+    report.put(
+        "delay_over_best_p99_s",
+        toPercentiles(selectDelays(delaysOverBest, upgrade::overlaps)).getPercentile(99));
+    // Arrivals are open-loop, so work that the servers cannot keep up with delays each later job.
+    SimpleRegression trend = new SimpleRegression();
+    selectDelays(delaysOverBest, this::arrivesAfterWarmUp)
+        .forEach(
+            delay -> trend.addData(delay.job().arrivalEpochMillis() / 60_000.0, delay.seconds()));
+    report.put("backlog_growth_s_per_min", trend.getSlope());
+  }
+
+  private void reportUndisturbedJobs(Report report) {
+    Predicate<JobRecord> isUndisturbed = recording.undisturbed()::contains;
+    List<JobDelay> noise = selectDelays(delays, isUndisturbed);
+    report.put("noise_p99_s", toPercentiles(noise).getPercentile(99));
+    report.put("noise_p99_s_by_bytes", JobDelay.computeByteWeightedPercentile(noise, 99));
+    List<JobDelay> runs = selectDelays(delaysOverBest, isUndisturbed);
+    report.put("undisturbed_delay_over_best_p99_s", toPercentiles(runs).getPercentile(99));
+    report.put(
+        "undisturbed_job_mean_s",
+        runs.stream().mapToDouble(run -> run.job().seconds()).average().orElse(Double.NaN)
+            - recording.workload().readDelaySeconds());
+  }
+
+  private void reportTraffic(Report report, Fleet fleet, List<JobRecord> allJobs) {
+    List<FleetSample> samples = fleet.samples();
+    if (samples.size() >= 2) {
+      TrafficAnalysis.reportServedBytes(report, samples, allJobs);
+      TrafficAnalysis.reportInterval(report, "", samples, fleet.upgrade());
+      TrafficAnalysis.reportInterval(report, "undisturbed_", samples, recording.undisturbed());
     }
   }
 
-  private static void reportFleet(Report report, Fleet fleet) {
+  private static void reportFleet(Report report, Fleet fleet, UpgradeTargets targets) {
     if (fleet.failure() != null) {
       report.addBrokenPromise("the upgrade did not finish: " + fleet.failure());
     }
     report.put("restart_delay_s", fleet.restartDelaySeconds());
-    // 120 s without a restart delay, and 1,920 s with 20 waves of 90 s.
     report
         .put("upgrade_duration_s", fleet.upgrade().computeSeconds())
-        .expectAtMost(120 + 20 * fleet.restartDelaySeconds());
+        .expectAtMost(targets.durationSeconds());
     List<FleetSample> samples = fleet.samples();
     if (samples.size() < 2) {
       return;
@@ -112,11 +161,17 @@ final class UpgradeAnalysis {
         samples.stream().mapToDouble(FleetSample::maxDirtyFraction).max().orElse(0));
   }
 
-  private Percentiles selectDelays(Predicate<JobRecord> condition) {
-    return new Percentiles(
-        delays.stream()
-            .filter(delay -> condition.test(delay.job()))
-            .mapToDouble(JobDelay::seconds));
+  private boolean arrivesAfterWarmUp(JobRecord job) {
+    return job.arrivalEpochMillis() >= recording.undisturbed().startEpochMillis();
+  }
+
+  private static List<JobDelay> selectDelays(
+      List<JobDelay> delays, Predicate<JobRecord> condition) {
+    return delays.stream().filter(delay -> condition.test(delay.job())).toList();
+  }
+
+  private static Percentiles toPercentiles(List<JobDelay> delays) {
+    return new Percentiles(delays.stream().mapToDouble(JobDelay::seconds));
   }
 
   private double computeTopPercentShare() {

@@ -19,11 +19,15 @@ import org.jspecify.annotations.Nullable;
 record UpgradeRecording(
     int shardCount,
     List<Integer> shardIndexes,
+    Workload workload,
     Interval undisturbed,
     @Nullable Fleet fleet,
     List<JobRecord> jobs,
     List<JobRecord> burstJobs,
     SortedMap<Long, Integer> openMapAttempts) {
+  /** The options of the load that the targets depend on. */
+  record Workload(double readDelaySeconds, double megabytesPerSecondPerServer) {}
+
   record Interval(long startEpochMillis, long endEpochMillis) {
     double computeSeconds() {
       return (endEpochMillis - startEpochMillis) / 1000.0;
@@ -32,6 +36,10 @@ record UpgradeRecording(
     boolean overlaps(JobRecord job) {
       return job.arrivalEpochMillis() <= endEpochMillis
           && job.computeEndEpochMillis() >= startEpochMillis;
+    }
+
+    boolean contains(long epochMillis) {
+      return epochMillis >= startEpochMillis && epochMillis <= endEpochMillis;
     }
 
     boolean contains(JobRecord job) {
@@ -56,6 +64,7 @@ record UpgradeRecording(
   /** Combines the recordings of different shards of one run. */
   UpgradeRecording merge(UpgradeRecording other) {
     if (shardCount != other.shardCount
+        || !workload.equals(other.workload)
         || !undisturbed.equals(other.undisturbed)
         || other.shardIndexes.stream().anyMatch(shardIndexes::contains)) {
       throw new IllegalArgumentException(
@@ -67,6 +76,7 @@ record UpgradeRecording(
     return new UpgradeRecording(
         shardCount,
         concatenateLists(shardIndexes, other.shardIndexes),
+        workload,
         undisturbed,
         fleet != null ? fleet : other.fleet,
         concatenateLists(jobs, other.jobs),

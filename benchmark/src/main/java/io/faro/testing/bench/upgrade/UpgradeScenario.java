@@ -8,6 +8,7 @@ import io.faro.testing.bench.EngineOptions;
 import io.faro.testing.bench.FaroBench;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
+import io.faro.testing.bench.upgrade.UpgradeRecording.Workload;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.harness.Polling;
@@ -49,6 +50,7 @@ import picocli.CommandLine.Option;
       "Measures the delay that a whole-fleet upgrade adds to jobs at peak load.",
       "One period of jobs repeats without a pause: a warm-up, two undisturbed periods, then the"
           + " upgrade. Each job is compared with its own last undisturbed run.",
+      "With --read-delay, the warm-up and the undisturbed time are each longer by that delay.",
       "For load from several machines, give each the same options, --start-time and its own"
           + " --shard-index and --output, then run upgrade-merge. Shard 0 starts the upgrade."
     })
@@ -64,6 +66,7 @@ public final class UpgradeScenario extends Scenario {
   private static final double FULL_DIRTY_FRACTION = 0.8;
   private static final double OVERLOAD_DIRTY_FRACTION = 0.65;
   private static final Duration MAX_FILL_TIME = Duration.ofSeconds(12);
+  private static final Duration LAST_HEARTBEAT_WAIT = Duration.ofSeconds(3);
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofSmallProfile(20);
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
@@ -78,6 +81,11 @@ public final class UpgradeScenario extends Scenario {
 
   @Option(names = "--applications-per-server", description = "They share the jobs.")
   private double applicationsPerServer = 7.5;
+
+  @Option(
+      names = "--read-delay",
+      description = "More time between each job's last commit and its first read, such as 120s.")
+  private Duration readDelay = Duration.ZERO;
 
   @Option(names = "--warm-up", description = "The load before the first measured period.")
   private Duration warmUp = Duration.ofSeconds(20);
@@ -139,7 +147,7 @@ public final class UpgradeScenario extends Scenario {
       Json.MAPPER.writeValue(outputFile.toFile(), recording);
     }
     engineOptions.describeEngine(report);
-    MergeCommand.reportRecording(recording, report, plotFile);
+    MergeCommand.reportRecording(recording, List.of(), report, plotFile);
   }
 
   private static FaroEngine.Topology createTopology(int applicationCount) {
@@ -159,11 +167,13 @@ public final class UpgradeScenario extends Scenario {
     UpgradeObserver observer = new UpgradeObserver(service, shardIndex == 0);
     long startMillis =
         startEpochSecond == null ? System.currentTimeMillis() : startEpochSecond * 1000;
-    long measuredMillis = startMillis + warmUp.toMillis();
-    if (System.currentTimeMillis() > measuredMillis + 1000) {
+    if (System.currentTimeMillis() > startMillis + warmUp.toMillis() + 1000) {
       throw new IOException("the warm-up after --start-time " + startEpochSecond + " is over");
     }
-    Interval undisturbed = new Interval(measuredMillis, measuredMillis + 2 * period.toMillis());
+    // Reads and deletions begin after readDelay, and the load is steady only from then on.
+    long measuredMillis = startMillis + readDelay.toMillis() + warmUp.toMillis();
+    Interval undisturbed =
+        new Interval(measuredMillis, measuredMillis + 2 * period.toMillis() + readDelay.toMillis());
     SortedMap<Long, Integer> openMapAttempts = new ConcurrentSkipListMap<>();
     ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4);
     try {
@@ -171,7 +181,8 @@ public final class UpgradeScenario extends Scenario {
       scheduler.scheduleWithFixedDelay(observer::pollCluster, startDelayMillis, 1000, MILLISECONDS);
       if (engine instanceof FaroEngine faroEngine) {
         // Early, so that no job that ends after the warm-up reports a wait of cold processes.
-        long resetDelayMillis = startDelayMillis + warmUp.toMillis() * 9 / 10;
+        long resetDelayMillis =
+            startDelayMillis + readDelay.toMillis() + warmUp.toMillis() * 9 / 10;
         scheduler.schedule(
             faroEngine.getRecorder()::resetLongestWaits, resetDelayMillis, MILLISECONDS);
         scheduler.scheduleAtFixedRate(
@@ -203,6 +214,7 @@ public final class UpgradeScenario extends Scenario {
           OpenLoopLoad.runMix(
               engine,
               mix,
+              readDelay,
               startMillis,
               () -> duration == null ? upgrade.isDone() : System.currentTimeMillis() >= endMillis);
       long loadEndMillis = jobs.get(jobs.size() - 1).arrivalEpochMillis();
@@ -212,11 +224,24 @@ public final class UpgradeScenario extends Scenario {
         if (duration != null && loadEndMillis + 1000 < result.interval().endEpochMillis()) {
           LOG.warn("The load ended before the upgrade; raise --duration");
         }
+        // The last reads of the other shards end within a period, and heartbeats report them.
+        long sampleEndMillis =
+            Math.max(
+                System.currentTimeMillis() + LAST_HEARTBEAT_WAIT.toMillis(),
+                shardCount > 1 ? loadEndMillis + readDelay.plus(period).toMillis() : 0);
+        MILLISECONDS.sleep(sampleEndMillis - System.currentTimeMillis());
         fleet =
             observer.toFleet(result.interval(), result.failure(), clusterOptions.getRestartDelay());
       }
       return new UpgradeRecording(
-          shardCount, List.of(shardIndex), undisturbed, fleet, jobs, burst.get(), openMapAttempts);
+          shardCount,
+          List.of(shardIndex),
+          new Workload(readDelay.toMillis() / 1000.0, megabytesPerSecondPerServer),
+          undisturbed,
+          fleet,
+          jobs,
+          burst.get(),
+          openMapAttempts);
     } finally {
       scheduler.shutdownNow();
       scheduler.awaitTermination(10, SECONDS);

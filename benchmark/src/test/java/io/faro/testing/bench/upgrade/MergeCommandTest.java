@@ -54,6 +54,35 @@ class MergeCommandTest {
   }
 
   @Test
+  void slowReferenceRunDoesNotHideDelayOverBestTime() throws IOException {
+    Path first = writeShard(0, createRun(1, 30, 5), createRun(1, 90, 9), createRun(1, 150, 9));
+
+    runMerge(first, writeShard(1));
+
+    JsonNode report = Json.MAPPER.readTree(output.toString());
+    assertThat(report.get("added_delay_p99_s").asDouble()).isZero();
+    assertThat(report.get("delay_over_best_p99_s").asDouble()).isEqualTo(4);
+    assertThat(report.get("backlog_growth_s_per_min").asDouble()).isEqualTo(2);
+  }
+
+  @Test
+  void byteWeightedDelayShowsOneLargeJobAmongManySmallOnes() throws IOException {
+    List<JobRecord> jobs = new ArrayList<>();
+    for (int seed = 0; seed < 200; seed++) {
+      long byteCount = seed == 0 ? 1_000_000 : 1000;
+      JobOutcome outcome = new JobOutcome(0, 0, byteCount, null);
+      jobs.add(new JobRecord(seed, byteCount, 90_000, 5, outcome, null));
+      jobs.add(new JobRecord(seed, byteCount, 150_000, seed == 0 ? 12 : 5, outcome, null));
+    }
+
+    runMerge(writeShard(0, jobs.toArray(JobRecord[]::new)), writeShard(1));
+
+    JsonNode report = Json.MAPPER.readTree(output.toString());
+    assertThat(report.get("added_delay_p99_s").asDouble()).isZero();
+    assertThat(report.get("added_delay_p99_s_by_bytes").asDouble()).isEqualTo(7);
+  }
+
+  @Test
   void failedJobBreaksPromise() throws IOException {
     Path second = writeShard(1, new JobRecord(2, 1000, 150_000, 1, null, "lost"));
 
@@ -80,6 +109,7 @@ class MergeCommandTest {
         new UpgradeRecording(
             2,
             List.of(index),
+            new UpgradeRecording.Workload(0, 1.45),
             UNDISTURBED,
             fleet,
             List.of(jobs),
