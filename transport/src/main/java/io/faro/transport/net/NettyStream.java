@@ -1,5 +1,6 @@
 package io.faro.transport.net;
 
+import io.netty.util.concurrent.Future;
 import io.faro.core.runtime.EventLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -47,6 +48,9 @@ final class NettyStream implements ByteStream {
 
               @Override
               public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                if (cause instanceof Error error) {
+                  handler.onLocalFailure(error);
+                }
                 fail(cause);
               }
             });
@@ -78,15 +82,28 @@ final class NettyStream implements ByteStream {
   @Override
   public CompletableFuture<Void> write(ByteBuf... buffers) {
     for (int index = 0; index < buffers.length - 1; index++) {
-      channel.write(buffers[index]);
+      channel.write(buffers[index]).addListener(this::reportWriteError);
     }
     CompletableFuture<Void> released = new CompletableFuture<>();
-    channel.writeAndFlush(buffers[buffers.length - 1]).addListener(f -> released.complete(null));
+    channel
+        .writeAndFlush(buffers[buffers.length - 1])
+        .addListener(
+            write -> {
+              reportWriteError(write);
+              released.complete(null);
+            });
     return released;
   }
 
   @Override
   public void close() {
     channel.close();
+  }
+
+  /** Netty drops a buffer that it cannot copy to direct memory, and keeps the channel open. */
+  private void reportWriteError(Future<?> write) {
+    if (write.cause() instanceof Error error) {
+      channel.pipeline().fireExceptionCaught(error);
+    }
   }
 }

@@ -14,6 +14,9 @@ public interface StreamHandler {
    */
   @Nullable ByteBuf acquireReadBuffer();
 
+  /** Called before {@link #onClosed} if this process, and not the peer, broke the stream. */
+  default void onLocalFailure(Error error) {}
+
   /** Called once, as the last event. */
   void onClosed(String reason);
 }

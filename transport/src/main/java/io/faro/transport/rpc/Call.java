@@ -13,6 +13,7 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
   private final int requestId;
   private final Q request;
   private final AtomicBoolean responded = new AtomicBoolean();
+  private volatile boolean cancelled;
 
   Call(Session session, int requestId, Q request) {
     this.session = session;
@@ -26,6 +27,11 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
 
   public Session getSession() {
     return session;
+  }
+
+  /** Returns whether nobody waits for the answer. The call must still be answered. */
+  public boolean isCancelled() {
+    return cancelled || !session.isOpen();
   }
 
   /** Throws {@code PERMISSION_DENIED} unless the caller may access {@code applicationId}. */
@@ -64,6 +70,10 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
             fail(failure);
           }
         });
+  }
+
+  void cancel() {
+    cancelled = true;
   }
 
   private CompletableFuture<Void> sendResponse(int kind, MessageLite message, ByteBuf payload) {

@@ -32,6 +32,9 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
   static final int NOTIFICATION = 5;
   static final int KEEPALIVE = 6;
 
+  /** The method id of a keepalive that cancels its request id. Version 0.1.0 ignores it. */
+  static final int CANCEL_METHOD_ID = 2;
+
   static final short MAGIC = 0x4652;
   static final byte VERSION = 1;
   static final int HEADER_CHECKSUM_OFFSET = 18;
@@ -45,6 +48,10 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
   /** Creates a frame without a payload. */
   static Frame of(int kind, int methodId, int requestId, MessageLite header) {
     return new Frame(kind, methodId, requestId, header.toByteArray(), 0);
+  }
+
+  static Frame newCancel(int requestId) {
+    return new Frame(KEEPALIVE, CANCEL_METHOD_ID, requestId, new byte[0], 0);
   }
 
   ByteBuf encode() {

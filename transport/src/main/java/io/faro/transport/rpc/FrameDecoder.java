@@ -129,7 +129,12 @@ final class FrameDecoder {
     } else if (remainingPayloadBytes == 0) {
       finishFrame();
     } else if (receiver != null) {
-      payload = allocator.directBuffer(remainingPayloadBytes, remainingPayloadBytes);
+      try {
+        payload = allocator.directBuffer(remainingPayloadBytes, remainingPayloadBytes);
+      } catch (OutOfMemoryError e) {
+        receiver.onOutOfMemory(e);
+        receiver = null;
+      }
     }
   }
 

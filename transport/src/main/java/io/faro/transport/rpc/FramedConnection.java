@@ -1,5 +1,7 @@
 package io.faro.transport.rpc;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
@@ -26,6 +28,8 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   static final String HELLO_PURPOSE = "hello";
   static final String WELCOME_PURPOSE = "welcome";
 
+  private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
+
   /** A backlog is assumed for this long after a frame has taken more than one tick. */
   private static final int BACKLOG_TICK_COUNT = 4;
 
@@ -49,8 +53,11 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     /** Called every {@link #TICK_INTERVAL} while the connection is busy. */
     void onTick();
 
-    /** Called once. */
-    void onClosed(String reason);
+    /** Called when the peer no longer needs the response to {@code requestId}. */
+    default void onCancel(int requestId) {}
+
+    /** Called once. {@code localFailure} is the error of this process that ended the connection. */
+    void onClosed(String reason, @Nullable Error localFailure);
   }
 
   private final ByteStream stream;
@@ -77,6 +84,11 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     return ByteString.copyFrom(nonce);
   }
 
+  /** Runs {@code task} on the stream's loop. An {@link Error} in it closes the connection. */
+  void execute(Runnable task) {
+    stream.getLoop().execute(() -> runOrClose(task));
+  }
+
   CompletableFuture<Void> send(Frame frame) {
     return send(frame, Unpooled.EMPTY_BUFFER);
   }
@@ -95,7 +107,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   void startTicking() {
     if (tickTimer == null && !closed) {
       silentTickCount = 0;
-      tickTimer = stream.getLoop().scheduleRepeating(TICK_INTERVAL, this::onTick);
+      tickTimer = stream.getLoop().scheduleRepeating(TICK_INTERVAL, () -> runOrClose(this::onTick));
     }
   }
 
@@ -115,11 +127,15 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   }
 
   void close(String reason) {
+    close(reason, null);
+  }
+
+  private void close(String reason, @Nullable Error localFailure) {
     if (!closed) {
       closed = true;
       stopTicking();
       stream.close();
-      endpoint.onClosed(reason);
+      endpoint.onClosed(reason, localFailure);
       decoder.close();
     }
   }
@@ -132,6 +148,8 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
       decoder.decode(bytes);
     } catch (IOException e) {
       close("protocol error: " + e.getMessage());
+    } catch (OutOfMemoryError e) {
+      onLocalFailure(e);
     }
     if (isBusy()) {
       startTicking();
@@ -141,6 +159,12 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   @Override
   public @Nullable ByteBuf acquireReadBuffer() {
     return decoder.acquireReadBuffer();
+  }
+
+  @Override
+  public void onLocalFailure(Error error) {
+    close("this process threw an error", error);
+    LOG.error("The connection with {} failed", stream.getRemoteAddress(), error);
   }
 
   @Override
@@ -159,10 +183,22 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     if (frame.kind() != Frame.KEEPALIVE) {
       return endpoint.onFrame(frame);
     }
+    if (frame.methodId() == Frame.CANCEL_METHOD_ID) {
+      endpoint.onCancel(frame.requestId());
+    }
     if (frame.methodId() == PROGRESS.methodId() && tickTimer != null) {
       remainingProgressTickCount = PROGRESS_TICK_COUNT;
     }
     return null;
+  }
+
+  private void runOrClose(Runnable task) {
+    try {
+      task.run();
+    } catch (Error e) {
+      onLocalFailure(e);
+      throw e;
+    }
   }
 
   private boolean isBusy() {

@@ -124,14 +124,15 @@ public final class RpcConnection {
 
   /**
    * Calls a method, and takes ownership of {@code payload}, which may be composite or empty. The
-   * timeout has a resolution of 250 ms, and is suspended while {@link #isProgressing}.
+   * timeout has a resolution of 250 ms, and is suspended while {@link #isProgressing}. Cancelling the
+   * future asks the peer to drop the request, which may have been applied already.
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
     PendingCall<R> call = new PendingCall<>(method, timeout, platform.getNanoTime());
     byte[] header = request.toByteArray();
     if (isOpen()) {
-      stream.getLoop().execute(() -> sendRequest(call, header, payload));
+      connection.execute(() -> sendRequest(call, header, payload));
     } else {
       payload.release();
       call.result.completeExceptionally(closed.join());
@@ -162,8 +163,19 @@ public final class RpcConnection {
       call.result.completeExceptionally(closed.join());
       return;
     }
+    if (call.result.isCancelled()) {
+      payload.release();
+      return;
+    }
     int requestId = nextRequestId++;
     pendingCalls.put(requestId, call);
+    // A cancelled call stays pending, because the peer expects keepalives until it has answered.
+    call.result.whenComplete(
+        (reply, failure) -> {
+          if (call.result.isCancelled()) {
+            connection.execute(() -> connection.send(Frame.newCancel(requestId)));
+          }
+        });
     connection.startTicking();
     connection.send(
         new Frame(Frame.REQUEST, call.method.id(), requestId, header, payload.readableBytes()),
@@ -217,6 +229,10 @@ public final class RpcConnection {
     if (call == null) {
       return null;
     }
+    if (call.result.isCancelled()) {
+      removeCall(frame.requestId());
+      return null;
+    }
     if (frame.kind() == Frame.RESPONSE) {
       return newReceiver(frame, call);
     }
@@ -241,6 +257,12 @@ public final class RpcConnection {
       @Override
       public void onAborted() {
         // Endpoint.onClosed fails the call.
+      }
+
+      @Override
+      public void onOutOfMemory(OutOfMemoryError error) {
+        removeCall(frame.requestId());
+        call.result.completeExceptionally(RpcException.from(error));
       }
     };
   }
@@ -321,9 +343,11 @@ public final class RpcConnection {
     }
 
     @Override
-    public void onClosed(String reason) {
+    public void onClosed(String reason, @Nullable Error localFailure) {
       RpcException cause =
-          new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, describeProblem(reason));
+          localFailure != null
+              ? RpcException.from(localFailure)
+              : new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, describeProblem(reason));
       closed.complete(cause);
       opened.completeExceptionally(cause);
       List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());

@@ -21,12 +21,15 @@ public final class RpcException extends RuntimeException {
 
   /**
    * Converts any failure of a handler or future. An {@link IllegalArgumentException} becomes {@code
-   * INVALID_ARGUMENT}, and other types become {@code INTERNAL}.
+   * INVALID_ARGUMENT}, an {@link Error} {@code LOCAL_FAILURE}, and other types become {@code INTERNAL}.
    */
   public static RpcException from(Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);
     if (cause instanceof RpcException rpcException) {
       return rpcException;
+    }
+    if (cause instanceof Error) {
+      return new RpcException(ErrorCode.ERROR_CODE_LOCAL_FAILURE, "this process threw " + cause);
     }
     return cause instanceof IllegalArgumentException && cause.getMessage() != null
         ? new RpcException(ErrorCode.ERROR_CODE_INVALID_ARGUMENT, cause.getMessage())

@@ -91,6 +91,7 @@ public final class RpcService {
       }
       requestCount.increment();
       Call<Q, R> call = new Call<>(session, frame.requestId(), parseRequest(frame));
+      session.addCall(frame.requestId(), call);
       try {
         return invoker.invoke(call, frame.payloadLength());
       } catch (RuntimeException e) {

@@ -1,5 +1,7 @@
 package io.faro.transport.rpc;
 
+import java.util.HashMap;
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.runtime.EventLoop;
@@ -40,6 +42,8 @@ public final class Session {
   private final long id;
   private final ByteStream stream;
   private final FramedConnection connection;
+  private final ResponseQueue responses;
+  private final Map<Integer, Call<?, ?>> unansweredCalls = new HashMap<>();
   private final ByteString challengeNonce;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Credential credential;
@@ -55,6 +59,7 @@ public final class Session {
     this.challengeNonce = FramedConnection.newNonce(server.getPlatform());
     this.lastUseNanos = server.getPlatform().getNanoTime();
     this.connection = new FramedConnection(stream, server.getAllocator(), new Endpoint());
+    this.responses = new ResponseQueue(connection);
   }
 
   /** Returns an id that is unique in this listener. */
@@ -130,29 +135,37 @@ public final class Session {
     return connection;
   }
 
+  /** Lets the peer cancel {@code call}. It must run on the stream's loop. */
+  void addCall(int requestId, Call<?, ?> call) {
+    unansweredCalls.put(requestId, call);
+  }
+
   CompletableFuture<Void> sendResponse(Frame frame, ByteBuf payload) {
     CompletableFuture<Void> released = new CompletableFuture<>();
-    stream
-        .getLoop()
-        .execute(
-            () ->
-                connection
-                    .send(frame, payload)
-                    .thenRun(
-                        () -> {
-                          pendingCallCount--;
-                          released.complete(null);
-                          closeIfNoPendingCalls();
-                        }));
+    connection.execute(
+        () -> {
+          Call<?, ?> call = unansweredCalls.get(frame.requestId());
+          responses
+              .send(frame, payload, () -> call != null && call.isCancelled())
+              .thenRun(
+                  () -> {
+                    unansweredCalls.remove(frame.requestId());
+                    pendingCallCount--;
+                    released.complete(null);
+                    closeIfNoPendingCalls();
+                  });
+        });
     return released;
   }
 
   RpcError toError(Throwable failure) {
-    RpcException exception = RpcException.from(failure);
-    if (exception.getCode() == ErrorCode.ERROR_CODE_INTERNAL) {
-      LOG.error("A request from {} failed", getRemoteAddress(), failure);
+    RpcError error = RpcException.from(failure).getError();
+    if (error.getCode() != ErrorCode.ERROR_CODE_INTERNAL
+        && error.getCode() != ErrorCode.ERROR_CODE_LOCAL_FAILURE) {
+      return error;
     }
-    return exception.getError();
+    LOG.error("A request from {} failed", getRemoteAddress(), failure);
+    return error.toBuilder().setCode(ErrorCode.ERROR_CODE_INTERNAL).build();
   }
 
   private void closeIfNoPendingCalls() {
@@ -251,7 +264,15 @@ public final class Session {
     }
 
     @Override
-    public void onClosed(String reason) {
+    public void onCancel(int requestId) {
+      Call<?, ?> call = unansweredCalls.get(requestId);
+      if (call != null) {
+        call.cancel();
+      }
+    }
+
+    @Override
+    public void onClosed(String reason, @Nullable Error localFailure) {
       LOG.debug("Connection from {} ended: {}", getRemoteAddress(), reason);
       cancelHandshakeTimer();
       closed.complete(null);

@@ -151,6 +151,24 @@ class RpcTest {
   }
 
   @Test
+  void tellsTheHandlerOfACancelledCallAndKeepsTheConnection() throws Exception {
+    RpcConnection connection = connect(keyRing.get().issue(APPLICATION)).join();
+    CompletableFuture<Reply<CreditResponse>> reply =
+        connection.call(
+            Methods.ACQUIRE_CREDIT, CreditRequest.getDefaultInstance(), Unpooled.EMPTY_BUFFER, TIMEOUT);
+    Call<CreditRequest, CreditResponse> call = heldCalls.take();
+    assertThat(call.isCancelled()).isFalse();
+
+    reply.cancel(false);
+
+    await().until(call::isCancelled);
+    ByteBuf payload = Unpooled.directBuffer().writeZero(100);
+    call.respond(CreditResponse.getDefaultInstance(), payload).join();
+    assertThat(payload.refCnt()).isZero();
+    assertThat(push(connection, 7, new byte[3]).join().payload().readableBytes()).isEqualTo(3);
+  }
+
+  @Test
   void stopsGracefullyAfterTheNotificationAndTheLastAnswer() throws Exception {
     BlockingQueue<PhaseNotice> notices = new LinkedBlockingQueue<>();
     RpcConnection connection =

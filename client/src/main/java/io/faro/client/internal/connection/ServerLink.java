@@ -1,5 +1,7 @@
 package io.faro.client.internal.connection;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import com.google.protobuf.MessageLite;
 import io.faro.core.placement.Member;
 import io.faro.transport.Methods;
@@ -37,6 +39,9 @@ public final class ServerLink {
   private static final long MIN_PROBE_INTERVAL_MILLIS = 30;
   private static final long MAX_PROBE_INTERVAL_MILLIS = 600;
   private static final Duration SLOW_READ_PENALTY = Duration.ofSeconds(10);
+
+  /** Bounds the wait for a server that sends keepalives but never answers. */
+  private static final Duration MAX_QUEUE_TIME = Duration.ofHours(1);
 
   private final ClientContext context;
   private final ServerTable table;
@@ -261,6 +266,45 @@ public final class ServerLink {
         });
   }
 
+  /**
+   * Calls a method that the server may queue for as long as the connection is alive, and returns
+   * the action that cancels the call. Unless that runs first, one of the callbacks runs in a later
+   * task of the loop.
+   *
+   * @param decoder runs on the I/O thread, and takes ownership of the reply's payload
+   * @param discard gets a decoded reply of a cancelled call
+   */
+  public <Q extends MessageLite, R extends MessageLite, T> Runnable callCancellably(
+      Method<Q, R> method,
+      Q request,
+      Function<Reply<R>, T> decoder,
+      Consumer<T> discard,
+      Consumer<T> onSuccess,
+      Consumer<RpcException> onFailure) {
+    CompletableFuture<Reply<R>> reply =
+        connection == null
+            ? CompletableFuture.failedFuture(
+                new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, lastProblem))
+            : connection.call(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME);
+    AtomicBoolean cancelled = new AtomicBoolean();
+    pendingCallCount++;
+    context.runOnCompletion(
+        reply.thenApply(decoder),
+        (result, failure) -> {
+          pendingCallCount--;
+          if (failure == null) {
+            lastResponseNanos = context.getNanos();
+            (cancelled.get() ? discard : onSuccess).accept(result);
+          } else if (!cancelled.get()) {
+            onFailure.accept(RpcException.from(failure));
+          }
+        });
+    return () -> {
+      cancelled.set(true);
+      reply.cancel(false);
+    };
+  }
+
   /** The decoder of a reply that has no payload. */
   public static <R> R discardPayload(Reply<R> reply) {
     reply.payload().release();
@@ -273,7 +317,8 @@ public final class ServerLink {
       case ERROR_CODE_APPLICATION_ENDED,
           ERROR_CODE_QUOTA_EXCEEDED,
           ERROR_CODE_PERMISSION_DENIED,
-          ERROR_CODE_INVALID_ARGUMENT ->
+          ERROR_CODE_INVALID_ARGUMENT,
+          ERROR_CODE_LOCAL_FAILURE ->
           true;
       default -> false;
     };
