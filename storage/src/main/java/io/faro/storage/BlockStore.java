@@ -68,11 +68,10 @@ public interface BlockStore extends AutoCloseable {
 
   /** Returns one page of the readable blocks that match {@code query}. */
   default CompletableFuture<LocateResult> locate(LocateQuery query) {
-    return locate(query, false);
+    return locate(query, ReadControl.DEFAULT);
   }
 
-  /** With {@code failOnStall}, fails instead of waiting for a disk on which a read has stalled. */
-  CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall);
+  CompletableFuture<LocateResult> locate(LocateQuery query, ReadControl control);
 
   /**
    * Returns those of {@code entries} that are readable, in any order. The caller releases the
@@ -80,11 +79,10 @@ public interface BlockStore extends AutoCloseable {
    * reported to the listener.
    */
   default CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries) {
-    return fetch(shuffle, entries, false);
+    return fetch(shuffle, entries, ReadControl.DEFAULT);
   }
 
-  /** With {@code failOnStall}, fails instead of waiting for a disk on which a read has stalled. */
-  CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries, boolean failOnStall);
+  CompletableFuture<ByteBuf> fetch(ShuffleKey shuffle, BlockIndex entries, ReadControl control);
 
   /** Verifies {@code entries}, also in memory, and treats corrupt ones as {@link #fetch} does. */
   CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries);

@@ -168,21 +168,21 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall) {
-    return closed ? failClosed() : reader.locate(query, failOnStall);
+  public CompletableFuture<LocateResult> locate(LocateQuery query, ReadControl control) {
+    return closed ? failClosed() : reader.locate(query, control);
   }
 
   @Override
   public CompletableFuture<ByteBuf> fetch(
-      ShuffleKey shuffle, BlockIndex entries, boolean failOnStall) {
-    return closed ? failClosed() : reader.fetch(shuffle, entries, false, failOnStall);
+      ShuffleKey shuffle, BlockIndex entries, ReadControl control) {
+    return closed ? failClosed() : reader.fetch(shuffle, entries, false, control);
   }
 
   @Override
   public CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries) {
     return closed
         ? failClosed()
-        : reader.fetch(shuffle, entries, true, false).thenAccept(ByteBuf::release);
+        : reader.fetch(shuffle, entries, true, ReadControl.DEFAULT).thenAccept(ByteBuf::release);
   }
 
   @Override

@@ -102,8 +102,9 @@ class DiskFailureTest extends StoreFixture {
     BlockIndex entries = locate(SHUFFLE).entries();
     files.setFault(firstDisk, Fault.HUNG);
 
-    CompletableFuture<ByteBuf> waitingFetch = store.fetch(SHUFFLE, entries, false);
-    assertThatThrownBy(() -> store.fetch(SHUFFLE, entries, true).join())
+    CompletableFuture<ByteBuf> waitingFetch = store.fetch(SHUFFLE, entries);
+    assertThatThrownBy(
+            () -> store.fetch(SHUFFLE, entries, new ReadControl(true, false, () -> false)).join())
         .hasMessageContaining("stalled read");
 
     assertThat(waitingFetch).isNotDone();

@@ -34,6 +34,25 @@ class ReadTest extends StoreFixture {
   }
 
   @Test
+  void readsNoDiskForAMemoryOnlyOrCancelledLocate() {
+    open();
+    append(SHUFFLE, Block.listOfAttempt(3, 10, 77));
+    restart();
+    List<Block> bufferedBlocks = Block.listOfAttempt(4, 10, 77);
+    append(SHUFFLE, bufferedBlocks);
+    LocateQuery query = new LocateQuery(SHUFFLE, List.of(0, 10), AttemptSet.ALL, 10_000, 0);
+    long startReadBytes = files.readBytes.get();
+
+    LocateResult result = store.locate(query, new ReadControl(false, true, () -> false)).join();
+
+    assertThat(result.uncached()).isTrue();
+    assertBlocks(Block.decode(SHUFFLE, result.inlineBlocks()), bufferedBlocks);
+    assertThatThrownBy(() -> store.locate(query, new ReadControl(false, false, () -> true)).join())
+        .hasMessageContaining("cancelled");
+    assertThat(files.readBytes).hasValue(startReadBytes);
+  }
+
+  @Test
   void pagesThroughOneRunWithMoreEntriesThanAPage() {
     bufferBytes = 16 << 20;
     runBytes = 8 << 20;

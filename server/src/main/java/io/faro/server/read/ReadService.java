@@ -20,6 +20,7 @@ import io.faro.server.request.PhaseState;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
+import io.faro.storage.ReadControl;
 import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.FetchRequest;
@@ -89,7 +90,10 @@ public final class ReadService {
         shuffle,
         request.getAcceptsProgress(),
         query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
-        () -> store.locate(query, request.getFailOnStall()).thenApply(ReadService::toReply));
+        () ->
+            store
+                .locate(query, new ReadControl(request.getFailOnStall(), false, call::isCancelled))
+                .thenApply(ReadService::toReply));
   }
 
   public void fetch(Call<FetchRequest, FetchResponse> call) {
@@ -103,7 +107,10 @@ public final class ReadService {
         sumBlockBytes(entries),
         () ->
             store
-                .fetch(shuffle, entries, request.getFailOnStall())
+                .fetch(
+                    shuffle,
+                    entries,
+                    new ReadControl(request.getFailOnStall(), false, call::isCancelled))
                 .thenApply(blocks -> new Reply<>(FetchResponse.getDefaultInstance(), blocks)));
   }
 
@@ -154,7 +161,7 @@ public final class ReadService {
             maxResponseBytes + requestBytes,
             /* urgent= */ false,
             requestBytes,
-            pendingRead::isAwaited);
+            () -> !call.isCancelled() && pendingRead.isAwaited());
     reserved
         .thenCompose(
             reservation -> read.get().thenCompose(reply -> sendReply(call, reply, reservation)))

@@ -1,6 +1,7 @@
 package io.faro.storage.read;
 
 import io.faro.core.runtime.Futures;
+import io.faro.storage.ReadControl;
 import io.faro.storage.buffer.PinnedRun;
 import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.CorruptionRecorder;
@@ -17,6 +18,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -41,27 +43,30 @@ final class ReadOperation {
   private final RunPartCache cache;
   private final BlockLoader loader;
   private final List<PinnedRun> pins = new ArrayList<>();
-  private final boolean failOnStall;
+  private final ReadControl control;
   private volatile boolean skippedUnavailableRun;
+  private volatile boolean skippedUncachedRun;
 
   ReadOperation(
       StoreContext context,
       RunBuffer buffer,
       RunPartCache cache,
       BlockLoader loader,
-      boolean failOnStall) {
+      ReadControl control) {
     this.context = context;
     this.buffer = buffer;
     this.cache = cache;
     this.loader = loader;
-    this.failOnStall = failOnStall;
+    this.control = control;
   }
 
   /** Pins those of {@code runs} that are readable. Call it with the store lock held. */
   List<PinnedRun> pin(List<Run> runs) {
     List<PinnedRun> added = new ArrayList<>(runs.size());
     for (Run run : runs) {
-      if (!run.isUnreadable()) {
+      if (control.memoryOnly() && run.getMemory() == null) {
+        skippedUncachedRun = true;
+      } else if (!run.isUnreadable()) {
         added.add(PinnedRun.pin(run, buffer));
       } else if (run.isUnavailable()) {
         skippedUnavailableRun = true;
@@ -74,6 +79,10 @@ final class ReadOperation {
   /** Returns whether a failed or hung disk has hidden a run. Call it with the store lock held. */
   boolean hasSkippedUnavailableRun() {
     return skippedUnavailableRun || pins.stream().anyMatch(pin -> pin.run().isUnavailable());
+  }
+
+  boolean hasSkippedUncachedRun() {
+    return skippedUncachedRun;
   }
 
   void unpin() {
@@ -176,11 +185,14 @@ final class ReadOperation {
         disk.io.submit(
             disk.io.readers,
             () -> {
+              if (control.isCancelled().getAsBoolean()) {
+                throw new CancellationException("the read was cancelled");
+              }
               try (SegmentFiles files = new SegmentFiles(true)) {
                 return work.apply(files);
               }
             });
-    if (failOnStall) {
+    if (control.failOnStall()) {
       disk.io.failOnReadStall(task);
     }
     return task.result()

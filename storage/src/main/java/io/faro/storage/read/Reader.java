@@ -8,6 +8,7 @@ import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
+import io.faro.storage.ReadControl;
 import io.faro.storage.buffer.PinnedRun;
 import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.Catalog;
@@ -56,16 +57,16 @@ public final class Reader {
     this.loader = new BlockLoader(context, context.settings.indexCacheBytes());
   }
 
-  public CompletableFuture<LocateResult> locate(LocateQuery query, boolean failOnStall) {
+  public CompletableFuture<LocateResult> locate(LocateQuery query, ReadControl control) {
     BlockFilter filter = new BlockFilter(query.partitionRanges(), query.attempts());
     long firstRunId = query.cursor() >>> CURSOR_ENTRY_BITS;
     int firstEntry = (int) (query.cursor() & ((1 << CURSOR_ENTRY_BITS) - 1));
-    ReadOperation read = new ReadOperation(context, buffer, cache, loader, failOnStall);
+    ReadOperation read = new ReadOperation(context, buffer, cache, loader, control);
     List<Run> runs = new ArrayList<>();
     Snapshot snapshot =
         pinRuns(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
     // Repair locates without inline blocks, and may do so while maps are writing.
-    if (query.maxInlineBytes() > 0) {
+    if (query.maxInlineBytes() > 0 || control.memoryOnly()) {
       context.lock.run(() -> indexOnFirstRead(query.shuffle(), filter.findPartition(0)));
     }
     long nextRunId = runs.size() < MAX_PAGE_RUNS ? 0 : runs.get(MAX_PAGE_RUNS - 1).getId() + 1;
@@ -85,10 +86,10 @@ public final class Reader {
   }
 
   public CompletableFuture<ByteBuf> fetch(
-      ShuffleKey key, BlockIndex requests, boolean verifyMemory, boolean failOnStall) {
+      ShuffleKey key, BlockIndex requests, boolean verifyMemory, ReadControl control) {
     checkFetchSize(requests);
     Map<Long, int[]> requestsByRun = groupByRun(requests);
-    ReadOperation read = new ReadOperation(context, buffer, cache, loader, failOnStall);
+    ReadOperation read = new ReadOperation(context, buffer, cache, loader, control);
     Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
     boolean[] answered = new boolean[requests.size()];
     return findBlocks(
@@ -182,7 +183,10 @@ public final class Reader {
     }
     long nextCursor = cursor;
     return read.load(inlineSelections, false)
-        .thenApply(blocks -> new LocateResult(blocks, entries, nextCursor, isIncomplete(read)));
+        .thenApply(
+            blocks ->
+                new LocateResult(
+                    blocks, entries, nextCursor, isIncomplete(read), read.hasSkippedUncachedRun()));
   }
 
   private boolean isIncomplete(ReadOperation read) {

@@ -1,7 +1,5 @@
 package io.faro.transport.rpc;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import com.google.protobuf.ByteString;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
@@ -14,6 +12,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Framing and failure detection for either end of a connection. Confined to the stream's loop.

@@ -9,13 +9,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
- * Passes one payload at a time to a connection. So on a saturated link, a response without a payload
- * waits behind one payload only, and a queued payload can still be cancelled. Confined to the
- * stream's loop.
+ * Passes one payload at a time to a connection. So on a saturated link, a response without a
+ * payload waits behind one payload only, and a queued payload can still be cancelled. Confined to
+ * the stream's loop.
  */
 final class ResponseQueue {
   private record Response(
-      Frame frame, ByteBuf payload, BooleanSupplier isCancelled, CompletableFuture<Void> released) {}
+      Frame frame,
+      ByteBuf payload,
+      BooleanSupplier isCancelled,
+      CompletableFuture<Void> released) {}
 
   private final FramedConnection connection;
   private final Queue<Response> responses = new ArrayDeque<>();

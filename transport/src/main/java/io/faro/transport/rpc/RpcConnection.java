@@ -124,8 +124,8 @@ public final class RpcConnection {
 
   /**
    * Calls a method, and takes ownership of {@code payload}, which may be composite or empty. The
-   * timeout has a resolution of 250 ms, and is suspended while {@link #isProgressing}. Cancelling the
-   * future asks the peer to drop the request, which may have been applied already.
+   * timeout has a resolution of 250 ms, and is suspended while {@link #isProgressing}. Cancelling
+   * the future asks the peer to drop the request, which may have been applied already.
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {

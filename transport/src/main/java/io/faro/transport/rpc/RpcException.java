@@ -21,7 +21,8 @@ public final class RpcException extends RuntimeException {
 
   /**
    * Converts any failure of a handler or future. An {@link IllegalArgumentException} becomes {@code
-   * INVALID_ARGUMENT}, an {@link Error} {@code LOCAL_FAILURE}, and other types become {@code INTERNAL}.
+   * INVALID_ARGUMENT}, an {@link Error} {@code LOCAL_FAILURE}, and other types become {@code
+   * INTERNAL}.
    */
   public static RpcException from(Throwable failure) {
     Throwable cause = Futures.unwrapFailure(failure);

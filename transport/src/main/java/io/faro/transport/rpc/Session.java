@@ -1,7 +1,5 @@
 package io.faro.transport.rpc;
 
-import java.util.HashMap;
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.runtime.EventLoop;
@@ -20,6 +18,8 @@ import java.net.ProtocolException;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

@@ -155,7 +155,10 @@ class RpcTest {
     RpcConnection connection = connect(keyRing.get().issue(APPLICATION)).join();
     CompletableFuture<Reply<CreditResponse>> reply =
         connection.call(
-            Methods.ACQUIRE_CREDIT, CreditRequest.getDefaultInstance(), Unpooled.EMPTY_BUFFER, TIMEOUT);
+            Methods.ACQUIRE_CREDIT,
+            CreditRequest.getDefaultInstance(),
+            Unpooled.EMPTY_BUFFER,
+            TIMEOUT);
     Call<CreditRequest, CreditResponse> call = heldCalls.take();
     assertThat(call.isCancelled()).isFalse();
 

@@ -1,8 +1,8 @@
 package io.faro.client.internal.connection;
 
-import org.jspecify.annotations.Nullable;
 import java.time.Duration;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a slow request of one kind gets a duplicate at another server: after three times the

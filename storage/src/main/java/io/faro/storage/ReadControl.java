@@ -1,0 +1,14 @@
+package io.faro.storage;
+
+import java.util.function.BooleanSupplier;
+
+/**
+ * Limits the disk work of one locate or fetch.
+ *
+ * @param failOnStall fail instead of waiting for a disk on which a read has stalled
+ * @param memoryOnly for a locate: omit the runs that are not in the buffer
+ * @param isCancelled checked before each queued disk operation starts; true fails the read
+ */
+public record ReadControl(boolean failOnStall, boolean memoryOnly, BooleanSupplier isCancelled) {
+  public static final ReadControl DEFAULT = new ReadControl(false, false, () -> false);
+}
