@@ -1,5 +1,8 @@
 package io.faro.testing;
 
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 
@@ -14,6 +17,8 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
   private static final List<String> MODULES =
       List.of("core", "transport", "storage", "server", "coordinator", "client", "cli");
+
+  private static final String COMPOSITION_ROOTS = ".*\\.(cli\\.Main|FaroClient|client\\.Session|LocalBlockStore)(\\$.*)?";
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
@@ -40,6 +45,17 @@ class ArchitectureTest {
         .mayOnlyAccessLayers("core", "transport")
         .whereLayer("client")
         .mayOnlyAccessLayers("core", "transport")
+        .check(CLASSES);
+  }
+
+  /** A module's API may name its implementation only in the classes that assemble it. */
+  @Test
+  void packagesHaveNoCycles() {
+    slices()
+        .matching("io.faro.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(nameMatching(COMPOSITION_ROOTS), alwaysTrue())
         .check(CLASSES);
   }
 
