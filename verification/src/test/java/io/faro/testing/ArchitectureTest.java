@@ -1,10 +1,10 @@
 package io.faro.testing;
 
-import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static com.tngtech.archunit.base.DescribedPredicate.alwaysTrue;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -18,7 +18,8 @@ class ArchitectureTest {
   private static final List<String> MODULES =
       List.of("core", "transport", "storage", "server", "coordinator", "client", "cli");
 
-  private static final String COMPOSITION_ROOTS = ".*\\.(cli\\.Main|FaroClient|client\\.Session|LocalBlockStore)(\\$.*)?";
+  private static final String COMPOSITION_ROOTS =
+      ".*\\.(cli\\.Main|FaroClient|client\\.Session|LocalBlockStore)(\\$.*)?";
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()

@@ -15,8 +15,14 @@ import org.apache.commons.math3.distribution.NormalDistribution;
  * with. Each job's compute time is shorter than the period.
  *
  * @param bytesPerSecond the mean rate of committed bytes, before replication
+ * @param extraJobs arrive at the start of each period, in addition to these rates
  */
-public record JobMix(long seed, Duration period, double bytesPerSecond, double jobsPerSecond) {
+public record JobMix(
+    long seed,
+    Duration period,
+    double bytesPerSecond,
+    double jobsPerSecond,
+    List<JobSpec> extraJobs) {
   /** Without the size limit, the largest 1% of the jobs would carry 82% of the bytes. */
   private static final double SIZE_SIGMA = 3.24;
 
@@ -31,6 +37,7 @@ public record JobMix(long seed, Duration period, double bytesPerSecond, double j
   private static final int MIN_JOB_BYTES = 1024;
   private static final int MIN_TASK_COUNT = 8;
   private static final int MAX_TASK_COUNT = 200;
+  private static final int WIDE_PARTITIONS_PER_MAP = 10;
   private static final JobSpec.Skew SKEW = new JobSpec.Skew(0.8, 0);
   private static final JobSpec.ExtraAttempts EXTRA_ATTEMPTS = new JobSpec.ExtraAttempts(0.03, 0.03);
 
@@ -43,6 +50,18 @@ public record JobMix(long seed, Duration period, double bytesPerSecond, double j
           "a job mix needs a positive byte rate and %d jobs per period, got %s bytes/s and %s jobs/s over %d s"
               .formatted(MIN_JOB_COUNT, bytesPerSecond, jobsPerSecond, period.toSeconds()));
     }
+  }
+
+  public JobMix(long seed, Duration period, double bytesPerSecond, double jobsPerSecond) {
+    this(seed, period, bytesPerSecond, jobsPerSecond, List.of());
+  }
+
+  /** Returns this mix with a job that is written throughout each period, by concurrent maps. */
+  public JobMix withWideJob(int mapCount, long byteCount) {
+    JobSpec job =
+        JobSpec.ofUniform(~seed, mapCount, WIDE_PARTITIONS_PER_MAP * mapCount, byteCount, mapCount)
+            .withPacing(new JobSpec.Pacing(period.toMillis(), 0, period.toMillis() / 2));
+    return new JobMix(seed, period, bytesPerSecond, jobsPerSecond, List.of(job));
   }
 
   /** Returns part {@code index} of {@code count} independent mixes that add up to these rates. */
@@ -64,6 +83,7 @@ public record JobMix(long seed, Duration period, double bytesPerSecond, double j
       arrivals.add(
           new Arrival((long) (fraction * periodMillis), generateJob((long) sizes[rank], random)));
     }
+    extraJobs.forEach(job -> arrivals.add(new Arrival(0, job)));
     arrivals.sort(Comparator.comparingLong(Arrival::offsetMillis));
     return arrivals;
   }

@@ -108,6 +108,14 @@ public final class UpgradeScenario extends Scenario {
               + " were 65%% dirty, or when the burst has been read.")
   private long burstBytesPerServer;
 
+  @Option(
+      names = "--wide-job-size",
+      converter = FaroBench.SizeConverter.class,
+      description =
+          "In each period, this process also runs a job of this size, with one map and 10"
+              + " partitions for each server.")
+  private long wideJobBytes;
+
   @Option(names = "--shard-count", description = "The number of processes that share the load.")
   private int shardCount = 1;
 
@@ -164,6 +172,9 @@ public final class UpgradeScenario extends Scenario {
                 megabytesPerSecondPerServer * 1e6 * serverCount,
                 jobsPerSecondPerServer * serverCount)
             .getShard(shardIndex, shardCount);
+    if (wideJobBytes > 0) {
+      mix = mix.withWideJob(serverCount, wideJobBytes);
+    }
     UpgradeObserver observer = new UpgradeObserver(service, shardIndex == 0);
     long startMillis =
         startEpochSecond == null ? System.currentTimeMillis() : startEpochSecond * 1000;
