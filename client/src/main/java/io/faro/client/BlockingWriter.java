@@ -19,6 +19,11 @@ public final class BlockingWriter implements AutoCloseable {
     this.cancellationCheck = cancellationCheck;
   }
 
+  /** See {@link MapWriter#expectBytes}. */
+  public void expectBytes(long byteCount) {
+    writer.expectBytes(byteCount);
+  }
+
   /** Appends bytes to {@code partition}. */
   public void write(int partition, byte[] data, int offset, int length) throws IOException {
     write(partition, ByteBuffer.wrap(data, offset, length));

@@ -10,6 +10,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface MapWriter extends AutoCloseable {
   /**
+   * Declares about how many bytes the attempt writes, which decides over how many servers they
+   * spread. Optional. It has no effect after the first write, or if the {@link ShuffleSpec} has no
+   * map count.
+   */
+  default void expectBytes(long byteCount) {}
+
+  /**
    * Appends a copy of the remaining bytes of {@code data} to {@code partition}, and consumes them.
    * Call boundaries are not preserved. It always accepts the bytes, so memory is bounded only if
    * the caller stops while {@link #isWritable} is false.

@@ -9,6 +9,7 @@ import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.GroupPlans;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Credential;
 import java.nio.ByteBuffer;
@@ -34,10 +35,17 @@ import java.util.Objects;
  * 30  int32  token length
  * 34  int32  cluster map length
  * 38  three int32 server ids for each group, 0 if absent; the token; the encoded MemberList
+ *     format version 2 only: int32 map count, int32 server count
  * </pre>
+ *
+ * <p>A handle of format version 2 has several {@linkplain GroupPlans plans}. A plan of {@code n}
+ * groups uses the first {@code n} lists of server ids. The methods about groups describe plan 0,
+ * except on the result of {@link #selectPlan}.
  */
 public final class ShuffleHandle {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte SINGLE_PLAN_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
+  private static final int TRAILER_BYTES = 8;
   private static final int HEADER_BYTES = 38;
   private static final int GROUP_BYTES = GroupPlacement.PRIMARY_CANDIDATE_COUNT * Integer.BYTES;
 
@@ -46,32 +54,48 @@ public final class ShuffleHandle {
   private final ShuffleKey key;
   private final int partitionCount;
   private final int groupCount;
+  private final int planIndex;
   private final long clusterMapVersion;
   private final int tokenLength;
   private final int memberListLength;
+  private final GroupPlans plans;
 
-  private ShuffleHandle(byte[] encoded) {
-    if (encoded.length < HEADER_BYTES || encoded[0] != FORMAT_VERSION) {
+  private ShuffleHandle(byte[] encoded, int planIndex) {
+    if (encoded.length < HEADER_BYTES
+        || (encoded[0] != SINGLE_PLAN_VERSION && encoded[0] != FORMAT_VERSION)) {
       throw new IllegalArgumentException(
-          "not a shuffle handle of format version " + FORMAT_VERSION);
+          "not a shuffle handle of format version 1 to " + FORMAT_VERSION);
     }
     ByteBuffer header = ByteBuffer.wrap(encoded).position(1);
     this.encoded = encoded;
     this.durability = header.get() == 1 ? Durability.DISK : Durability.REPLICATED;
     this.key = new ShuffleKey(header.getLong(), header.getInt());
     this.partitionCount = header.getInt();
-    this.groupCount = header.getInt();
+    int maxGroupCount = header.getInt();
     this.clusterMapVersion = header.getLong();
     this.tokenLength = header.getInt();
     this.memberListLength = header.getInt();
+    int trailerBytes = encoded[0] == FORMAT_VERSION ? TRAILER_BYTES : 0;
     if (partitionCount > Limits.MAX_PARTITIONS
-        || groupCount > partitionCount
-        || groupCount < (partitionCount == 0 ? 0 : 1)
+        || maxGroupCount > partitionCount
+        || maxGroupCount < (partitionCount == 0 ? 0 : 1)
         || Math.min(tokenLength, memberListLength) < 0
-        || (long) getTokenOffset() + tokenLength + memberListLength != encoded.length) {
+        || HEADER_BYTES
+                + (long) maxGroupCount * GROUP_BYTES
+                + tokenLength
+                + memberListLength
+                + trailerBytes
+            != encoded.length) {
       throw new IllegalArgumentException(
           "shuffle handle of " + encoded.length + " bytes is truncated or corrupt");
     }
+    header.position(encoded.length - trailerBytes);
+    this.plans =
+        trailerBytes == 0
+            ? new GroupPlans(maxGroupCount, 0, 0)
+            : new GroupPlans(maxGroupCount, header.getInt(), header.getInt());
+    this.planIndex = planIndex;
+    this.groupCount = plans.getGroupCount(planIndex);
   }
 
   /**
@@ -87,10 +111,16 @@ public final class ShuffleHandle {
       long clusterMapVersion,
       ByteString memberList) {
     byte[] token = credential.encode().getBytes(UTF_8);
+    int trailerBytes = spec.mapCount() > 0 ? TRAILER_BYTES : 0;
     ByteBuffer output =
         ByteBuffer.allocate(
-            HEADER_BYTES + pinnedServerIds.size() * GROUP_BYTES + token.length + memberList.size());
-    output.put(FORMAT_VERSION).put((byte) (spec.durability() == Durability.DISK ? 1 : 0));
+            HEADER_BYTES
+                + pinnedServerIds.size() * GROUP_BYTES
+                + token.length
+                + memberList.size()
+                + trailerBytes);
+    output.put(trailerBytes > 0 ? FORMAT_VERSION : SINGLE_PLAN_VERSION);
+    output.put((byte) (spec.durability() == Durability.DISK ? 1 : 0));
     output.putLong(credential.getPrincipal().applicationId()).putInt(spec.shuffleId());
     output.putInt(spec.partitionCount()).putInt(pinnedServerIds.size()).putLong(clusterMapVersion);
     output.putInt(token.length).putInt(memberList.size());
@@ -100,12 +130,19 @@ public final class ShuffleHandle {
       }
     }
     memberList.copyTo(output.put(token));
-    return new ShuffleHandle(output.array());
+    if (trailerBytes > 0) {
+      output.putInt(spec.mapCount()).putInt(countServers(pinnedServerIds));
+    }
+    return decode(output.array());
+  }
+
+  private static int countServers(List<List<Integer>> pinnedServerIds) {
+    return (int) pinnedServerIds.stream().flatMap(List::stream).distinct().count();
   }
 
   /** Wraps the result of {@link #encode}, which the caller must not modify afterwards. */
   public static ShuffleHandle decode(byte[] encoded) {
-    return new ShuffleHandle(encoded);
+    return new ShuffleHandle(encoded, 0);
   }
 
   public byte[] encode() {
@@ -118,6 +155,25 @@ public final class ShuffleHandle {
 
   public int getPartitionCount() {
     return partitionCount;
+  }
+
+  /** Returns this handle with the groups for an attempt of {@code attemptBytes}. */
+  public ShuffleHandle selectPlan(long attemptBytes) {
+    return withPlan(plans.selectPlan(attemptBytes));
+  }
+
+  public int getPlanIndex() {
+    return planIndex;
+  }
+
+  /** Returns the group to which the attempt with {@code locationHint} wrote {@code partition}. */
+  public GroupPlacement findPlacement(int partition, int locationHint) {
+    ShuffleHandle plan = withPlan(LocationHint.getPlanIndex(locationHint));
+    return plan.getPlacement(plan.getGroupIndex(partition));
+  }
+
+  private ShuffleHandle withPlan(int index) {
+    return index == planIndex ? this : new ShuffleHandle(encoded, index);
   }
 
   public int getGroupCount() {
@@ -177,6 +233,6 @@ public final class ShuffleHandle {
   }
 
   private int getTokenOffset() {
-    return HEADER_BYTES + groupCount * GROUP_BYTES;
+    return HEADER_BYTES + plans.maxGroupCount() * GROUP_BYTES;
   }
 }

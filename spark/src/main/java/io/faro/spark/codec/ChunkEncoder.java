@@ -12,6 +12,9 @@ public final class ChunkEncoder {
   public interface Sink {
     /** If {@code last}, the partition gets no further bytes. */
     void write(int partition, byte[] bytes, int length, boolean last) throws IOException;
+
+    /** Announces the uncompressed size of the next pass over the partitions. */
+    default void expectBytes(long byteCount, boolean last) {}
   }
 
   private final @Nullable Compressor compressor;
@@ -28,6 +31,11 @@ public final class ChunkEncoder {
     this.compressor = format.getCompressor();
     this.encryptor = format.getEncryptor();
     this.sink = sink;
+  }
+
+  /** See {@link Sink#expectBytes}. */
+  public void expectBytes(long byteCount, boolean last) {
+    sink.expectBytes(byteCount, last);
   }
 
   public void startPartition(int newPartition) {

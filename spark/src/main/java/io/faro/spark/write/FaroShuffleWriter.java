@@ -2,6 +2,7 @@ package io.faro.spark.write;
 
 import io.faro.client.BlockingWriter;
 import io.faro.client.MapCommit;
+import io.faro.client.ShuffleSpec;
 import io.faro.core.Hashing;
 import io.faro.spark.codec.ChunkEncoder;
 import io.faro.spark.compat.SparkVersions;
@@ -27,7 +28,8 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   /** The buffer aims at this many bytes per partition before compression. */
   private static final long BUFFER_BYTES_PER_PARTITION = 64 << 10;
 
-  private static final long MAX_BUFFER_BYTES = 64 << 20;
+  /** The limit of the buffer's 32-bit offsets. Spark usually grants less. */
+  private static final long MAX_BUFFER_BYTES = 1 << 30;
 
   private final FaroShuffleHandle handle;
   private final ShuffleDependency<Object, Object, Object> dependency;
@@ -58,7 +60,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
         new RecordWriter(
             context.taskMemoryManager(),
             serializer,
-            new ChunkEncoder(shuffle.format(), this::writeChunk),
+            new ChunkEncoder(shuffle.format(), new ClientSink()),
             metrics,
             partitionCount,
             (int) Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, MAX_BUFFER_BYTES));
@@ -113,15 +115,6 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     return record;
   }
 
-  private void writeChunk(int partition, byte[] bytes, int length, boolean last)
-      throws IOException {
-    clientWriter.write(partition, bytes, 0, length);
-    if (last) {
-      clientWriter.finishPartition(partition);
-    }
-    metrics.incBytesWritten(length);
-  }
-
   private String computeDigest() {
     long digest = 0;
     for (int recordCount : recordCounts) {
@@ -156,5 +149,23 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   private void releaseMemory() {
     recordWriter.releaseMemory();
     clientWriter.close();
+  }
+
+  private final class ClientSink implements ChunkEncoder.Sink {
+    @Override
+    public void expectBytes(long byteCount, boolean last) {
+      // Only the first pass counts. Unless it is also the last, the attempt may have any size.
+      clientWriter.expectBytes(
+          last ? byteCount : Math.max(byteCount, ShuffleSpec.ASSUMED_BYTES_PER_MAP));
+    }
+
+    @Override
+    public void write(int partition, byte[] bytes, int length, boolean last) throws IOException {
+      clientWriter.write(partition, bytes, 0, length);
+      if (last) {
+        clientWriter.finishPartition(partition);
+      }
+      metrics.incBytesWritten(length);
+    }
   }
 }

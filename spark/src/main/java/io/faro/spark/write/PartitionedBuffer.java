@@ -118,6 +118,7 @@ final class PartitionedBuffer extends OutputStream {
    */
   void drain(boolean last) throws IOException {
     long startNanos = System.nanoTime();
+    encoder.expectBytes(dataBytes, last);
     sortSegments();
     int segment = 0;
     for (int index = 0; index < partitionOffsets.length; index++) {

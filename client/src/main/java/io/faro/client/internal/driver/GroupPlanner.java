@@ -5,6 +5,7 @@ import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.GroupPlans;
 import io.faro.core.placement.Member;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,6 +38,8 @@ final class GroupPlanner {
   private final int domainCount;
   private final ByteString reportedLoads;
   private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
+  private final List<List<Member>> unusedMembersByRank =
+      List.of(new ArrayList<>(), new ArrayList<>());
 
   private GroupPlanner(ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
     this.random = random;
@@ -59,12 +62,7 @@ final class GroupPlanner {
    */
   static List<List<Integer>> planGroups(
       ShuffleSpec spec, ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
-    long groupCount =
-        Math.min(
-            Math.min(
-                spec.partitionCount(),
-                (long) MAX_GROUPS_PER_SERVER * clusterMap.getMembers().size()),
-            1 + spec.estimatedBytes() / TARGET_GROUP_BYTES);
+    int groupCount = computeGroupCount(spec, clusterMap.getMembers().size());
     GroupPlanner planner = new GroupPlanner(clusterMap, reportedLoads, random);
     List<List<Integer>> groups = new ArrayList<>();
     while (groups.size() < groupCount) {
@@ -73,13 +71,23 @@ final class GroupPlanner {
     return groups;
   }
 
+  private static int computeGroupCount(ShuffleSpec spec, int serverCount) {
+    if (spec.mapCount() > 0) {
+      return GroupPlans.computeMaxGroupCount(spec.partitionCount(), serverCount);
+    }
+    int maxGroupCount = Math.min(spec.partitionCount(), MAX_GROUPS_PER_SERVER * serverCount);
+    return (int) Math.min(maxGroupCount, 1 + spec.estimatedBytes() / TARGET_GROUP_BYTES);
+  }
+
   private List<Integer> pinServers(int replicaCount) {
     List<Member> pinned = new ArrayList<>();
     while (pinned.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
       // Upgrades restart the domains in order. If the replicas are many waves apart, one of them
       // usually keeps a job's blocks in memory until they are read.
       int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
-      Member selected = selectLessLoaded(preferredMembers, pinned, minDistance);
+      Member selected = pinned.size() < replicaCount ? takeUnusedMember(pinned, minDistance) : null;
+      selected =
+          selected != null ? selected : selectLessLoaded(preferredMembers, pinned, minDistance);
       selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, minDistance);
       selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, 1);
       selected = selected != null ? selected : selectLessLoaded(members, pinned, 1);
@@ -92,6 +100,20 @@ final class GroupPlanner {
       pinned.add(selected);
     }
     return pinned.stream().map(Member::serverId).toList();
+  }
+
+  /**
+   * Selects the next candidate among the members that have had its rank least often. Every prefix
+   * of the groups is thus balanced, both in copies and in first candidates, which serve the reads.
+   */
+  private @Nullable Member takeUnusedMember(List<Member> pinned, int minDistance) {
+    List<Member> unused = unusedMembersByRank.get(pinned.size());
+    if (unused.isEmpty()) {
+      unused.addAll(preferredMembers);
+    }
+    Member selected = selectLessLoaded(unused, pinned, minDistance);
+    unused.remove(selected);
+    return selected;
   }
 
   /** Returns the better of two random members whose domains are far enough from the pinned ones. */

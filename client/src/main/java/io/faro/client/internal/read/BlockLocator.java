@@ -167,7 +167,9 @@ final class BlockLocator {
   boolean hasOtherSlowReplica(int block, ServerLink link) {
     int partition = table.getRequest().getPartition(table.getStream(block));
     CandidateList candidates =
-        servers.getCandidates(handle.getPlacement(handle.getGroupIndex(partition)));
+        servers.getCandidates(
+            handle.findPlacement(
+                partition, table.getRequest().getLocationHint(table.getStream(block))));
     return IntStream.range(0, candidates.getPrimaryCount())
         .mapToObj(candidates::getLink)
         .anyMatch(other -> other != link && other.isProgressing());

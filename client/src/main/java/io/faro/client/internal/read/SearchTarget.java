@@ -7,6 +7,7 @@ import io.faro.client.ShuffleHandle;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.GroupPlans;
 import io.faro.transport.proto.LocateRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -36,17 +37,19 @@ final class SearchTarget {
     ReadRequest request = table.getRequest();
     List<SearchTarget> targets = new ArrayList<>();
     Map<GroupPlacement, SearchTarget> splitTargets = new LinkedHashMap<>();
-    SearchTarget group = null;
+    SearchTarget[] groupsByPlan = new SearchTarget[GroupPlans.MAX_PLAN_INDEX + 1];
     for (int stream = 0; stream < request.getStreamCount(); stream++) {
       if (table.isComplete(stream)) {
         continue;
       }
       int partition = request.getPartition(stream);
+      int hint = request.getLocationHint(stream);
+      SearchTarget group = groupsByPlan[LocationHint.getPlanIndex(hint)];
       if (group == null || partition >= group.placement.endPartition()) {
-        group = new SearchTarget(handle.getPlacement(handle.getGroupIndex(partition)));
+        group = new SearchTarget(handle.findPlacement(partition, hint));
+        groupsByPlan[LocationHint.getPlanIndex(hint)] = group;
         targets.add(group);
       }
-      int hint = request.getLocationHint(stream);
       group.addStream(stream, hint);
       for (int level = 1; level <= GroupPlacement.MAX_SPLIT_LEVEL; level++) {
         if (LocationHint.usesSplitLevel(hint, level)) {

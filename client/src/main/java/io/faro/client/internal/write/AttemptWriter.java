@@ -1,9 +1,11 @@
 package io.faro.client.internal.write;
 
 import io.faro.client.ClientSettings;
+import io.faro.client.LocationHint;
 import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
 import io.faro.client.ShuffleHandle;
+import io.faro.client.ShuffleSpec;
 import io.faro.client.internal.connection.ServerTable;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -17,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects one attempt's bytes in a buffer per group, and submits full buffers to the {@link
  * Pusher}. Copies and checksums run on the calling thread.
+ *
+ * <p>The groups have equal shares of the memory. The group that is being written may exceed its
+ * share, and is then pushed when the writer moves on. A writer that goes through its partitions in
+ * order thus sends one large push per group, however many groups there are.
  */
 public final class AttemptWriter implements MapWriter {
   private static final int MIN_BUFFER_BYTES = 4 << 10;
@@ -25,16 +31,28 @@ public final class AttemptWriter implements MapWriter {
 
   private final Pusher pusher;
   private final ByteBufAllocator allocator;
-  private final ShuffleHandle handle;
   private final AttemptProgress progress;
   private final BlockSealer sealer;
-  private final @Nullable GroupBuffer[] buffersByGroup;
   private final long maxUnsavedBytes;
   private final int maxSliceBytes;
-  private final int maxBufferBytes;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final List<SealedBuffer> sealedBuffers = new ArrayList<>();
-  private int initialBufferBytes;
+
+  /** Has the attempt's plan, which is fixed by the first write. */
+  private ShuffleHandle handle;
+
+  private @Nullable GroupBuffer[] buffersByGroup = new GroupBuffer[0];
+
+  /** The capacity that a buffer may keep while other groups are written. */
+  private int shareBytes;
+
+  private int initialBufferBytes = INITIAL_BUFFER_BYTES;
+  private int currentGroupIndex = -1;
+
+  /** The bytes that were appended in a row to the current group, and to the one before. */
+  private long runBytes;
+
+  private long previousRunBytes;
   private long bufferCapacityBytes;
   private boolean committing;
 
@@ -42,20 +60,23 @@ public final class AttemptWriter implements MapWriter {
     ClientSettings settings = servers.getContext().settings();
     this.pusher = pusher;
     this.allocator = servers.getContext().network().getAllocator();
-    this.handle = handle;
+    this.handle = handle.selectPlan(ShuffleSpec.ASSUMED_BYTES_PER_MAP);
     this.progress = new AttemptProgress(servers, handle, attemptId);
     this.sealer = new BlockSealer(handle.getKey(), attemptId, handle.getPartitionCount());
-    this.buffersByGroup = new GroupBuffer[handle.getGroupCount()];
     this.maxUnsavedBytes = settings.writeBufferBytes() / 2;
     this.maxSliceBytes = settings.maxPushBytes() / 2;
-    long shareBytes = maxUnsavedBytes / Math.max(1, handle.getGroupCount());
-    this.maxBufferBytes = (int) Math.min(maxSliceBytes, Math.max(MIN_BUFFER_BYTES, shareBytes));
-    this.initialBufferBytes = Math.min(INITIAL_BUFFER_BYTES, maxBufferBytes);
   }
 
   /** Returns a future that completes when the attempt has committed or is closed. */
   public CompletableFuture<Void> getEndFuture() {
     return ended;
+  }
+
+  @Override
+  public synchronized void expectBytes(long byteCount) {
+    if (buffersByGroup.length == 0) {
+      handle = handle.selectPlan(byteCount);
+    }
   }
 
   @Override
@@ -121,7 +142,7 @@ public final class AttemptWriter implements MapWriter {
                 result.complete(
                     new MapCommit(
                         progress.getAttemptId(),
-                        progress.getLocationHint(),
+                        LocationHint.addPlan(progress.getLocationHint(), handle.getPlanIndex()),
                         sealer.getBytesPerPartition()));
               } else {
                 result.completeExceptionally(failure);
@@ -173,38 +194,65 @@ public final class AttemptWriter implements MapWriter {
 
   /** Appends as much of {@code data} as fits in one buffer, and at least one byte if it has any. */
   private void appendData(int groupIndex, int partition, ByteBuffer data) {
+    if (groupIndex != currentGroupIndex) {
+      moveToGroup(groupIndex);
+    }
     GroupBuffer buffer = buffersByGroup[groupIndex];
     long blockBytes = GroupBuffer.getRequiredCapacity(data.remaining());
     if (buffer != null && buffer.getFreeBytes(partition) < data.remaining()) {
-      if (buffer.getCapacity() < maxBufferBytes) {
-        int capacity =
-            (int) Math.min(maxBufferBytes, GROWTH_FACTOR * (buffer.getSize() + blockBytes));
-        bufferCapacityBytes += Math.max(0, capacity - buffer.getCapacity());
-        buffer.grow(Math.max(capacity, buffer.getCapacity()));
+      int capacity = computeCapacity(buffer.getSize(), blockBytes);
+      if (capacity > buffer.getCapacity()) {
+        bufferCapacityBytes += capacity - buffer.getCapacity();
+        buffer.grow(capacity);
         // The other groups are probably as large, so their buffers can skip this copy.
         initialBufferBytes = Math.max(initialBufferBytes, capacity);
       }
       if (buffer.getFreeBytes(partition) <= 0) {
         sealBuffer(groupIndex);
-        initialBufferBytes = maxBufferBytes;
+        initialBufferBytes = shareBytes;
         buffer = null;
       }
     }
     if (buffer == null) {
-      // A write that exceeds the group's share gets a buffer of its own, which is pushed at once.
-      long capacity =
-          blockBytes > maxBufferBytes
-              ? Math.min(maxSliceBytes, blockBytes)
-              : Math.min(maxBufferBytes, Math.max(initialBufferBytes, GROWTH_FACTOR * blockBytes));
-      buffer = new GroupBuffer(allocator, (int) capacity);
+      buffer = new GroupBuffer(allocator, computeCapacity(0, blockBytes));
       buffersByGroup[groupIndex] = buffer;
-      bufferCapacityBytes += capacity;
+      bufferCapacityBytes += buffer.getCapacity();
     }
+    int startSize = buffer.getSize();
     sealer.append(
         buffer, partition, data, Math.min(data.remaining(), buffer.getFreeBytes(partition)));
-    if (buffer.getCapacity() > maxBufferBytes) {
-      sealBuffer(groupIndex);
+    runBytes += buffer.getSize() - startSize;
+  }
+
+  private void moveToGroup(int groupIndex) {
+    if (currentGroupIndex < 0) {
+      buffersByGroup = new GroupBuffer[handle.getGroupCount()];
+      shareBytes =
+          (int)
+              Math.min(
+                  maxSliceBytes,
+                  Math.max(MIN_BUFFER_BYTES, maxUnsavedBytes / handle.getGroupCount()));
+    } else {
+      GroupBuffer previous = buffersByGroup[currentGroupIndex];
+      if (previous != null && previous.getCapacity() > shareBytes) {
+        sealBuffer(currentGroupIndex);
+      }
     }
+    currentGroupIndex = groupIndex;
+    previousRunBytes = runBytes;
+    runBytes = 0;
+  }
+
+  /** Returns the capacity for a buffer of the current group that lacks room for a block. */
+  private int computeCapacity(int size, long blockBytes) {
+    long expectedRunBytes = Math.max(previousRunBytes, runBytes + blockBytes);
+    if (expectedRunBytes <= shareBytes) {
+      return (int)
+          Math.min(shareBytes, Math.max(initialBufferBytes, GROWTH_FACTOR * (size + blockBytes)));
+    }
+    // Unused capacity counts against the unsaved bytes, so the margin is small.
+    long remainingBytes = Math.max(blockBytes, previousRunBytes - runBytes) + expectedRunBytes / 4;
+    return (int) Math.min(maxSliceBytes, size + remainingBytes);
   }
 
   private void sealBuffer(int groupIndex) {

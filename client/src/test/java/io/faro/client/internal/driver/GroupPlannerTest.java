@@ -52,6 +52,24 @@ class GroupPlannerTest {
   }
 
   @Test
+  void balancesTheFirstCandidatesOfEveryPlan() {
+    List<List<Integer>> groups =
+        GroupPlanner.planGroups(
+            ShuffleSpec.ofMapCount(0, 20_000, 1, Durability.REPLICATED),
+            newClusterMap(400, 20, Set.of()),
+            ByteString.EMPTY,
+            random);
+
+    assertThat(groups).hasSize(1600);
+    for (int start = 0; start < groups.size(); start += 400) {
+      List<List<Integer>> round = groups.subList(start, start + 400);
+      assertThat(round.stream().map(serverIds -> serverIds.get(0))).doesNotHaveDuplicates();
+      assertThat(round.stream().map(serverIds -> serverIds.get(1)).distinct())
+          .hasSizeGreaterThan(380);
+    }
+  }
+
+  @Test
   void pinsTheReplicasAThirdOfAnUpgradeApart() {
     assertThat(planGroups(newClusterMap(400, 20, Set.of()), 1000, 1L << 40, ByteString.EMPTY))
         .allSatisfy(
