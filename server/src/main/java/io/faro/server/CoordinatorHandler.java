@@ -41,6 +41,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private int fleetSampleAge = MAX_FLEET_SAMPLE_AGE;
   private CompletableFuture<Void> flushAhead = CompletableFuture.completedFuture(null);
   private boolean flushAheadOrdered;
+
+  /** The saved map is no base for a delta: an earlier version may have saved it without racks. */
+  private boolean mapReceived;
+
   private String targetVersion = "";
   private String refusal = "";
 
@@ -99,7 +103,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
             .setIncarnation(state.incarnation)
             .setPhase(state.handlers.phase.get())
             .setKnownMapVersion(progress.clusterMap().getVersion())
-            .setAcceptsMapDelta(true)
+            .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setFailure(drain.getFailure())
@@ -119,6 +123,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     ClusterMap map =
         ProtoConversions.applyMapUpdate(state.getClusterMap(), response.getMemberList());
     if (map.getVersion() > state.getClusterMap().getVersion()) {
+      mapReceived = true;
       state.setClusterMap(map);
     }
     if (request.hasInventory()) {

@@ -69,6 +69,7 @@ public final class ProtoConversions {
               .setServerId(member.serverId())
               .setAddress(member.address().toString())
               .setDomain(member.domain())
+              .setRackHash(member.rackHash())
               .setStatus(toProto(member.status()))
               .setRepairEpoch(member.repairEpoch()));
     }
@@ -115,6 +116,7 @@ public final class ProtoConversions {
         entry.getServerId(),
         Address.parse(entry.getAddress()),
         entry.getDomain(),
+        entry.getRackHash(),
         fromProto(entry.getStatus()),
         entry.getRepairEpoch());
   }

@@ -6,6 +6,7 @@ import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
@@ -13,6 +14,7 @@ import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
+import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
 
 /** The commands that list, decommission and remove servers. */
@@ -64,6 +66,9 @@ public final class ServerAdministration {
     MemberEntry member = server.getMember();
     RegisterServerRequest registration = server.getRegistration();
     HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+    boolean checkPending =
+        !server.getDead()
+            && heartbeat.getKnownMapVersion() < state.getCluster().getRepairMapVersion();
     return ServerStatus.newBuilder()
         .setServerId(member.getServerId())
         .setName(registration.getName())
@@ -78,11 +83,20 @@ public final class ServerAdministration {
         .setLive(membership.isLive(server))
         .setPhaseValue(heartbeat.getPhaseValue())
         .setLoad(heartbeat.getLoad())
-        .setUnderReplicatedBytes(heartbeat.getUnderReplicatedBytes())
+        .setRepairCheckPending(checkPending)
+        .setUnderReplicatedBytes(
+            Math.max(
+                heartbeat.getUnderReplicatedBytes(),
+                checkPending ? computeStoredBytes(heartbeat.getLoad()) : 0))
         .setFailure(heartbeat.getFailure())
         .setHeartbeatAgeMillis(membership.getSilenceMillis(server))
         .setDecommissioned(isDecommissioned(server))
         .build();
+  }
+
+  private static long computeStoredBytes(ServerLoad load) {
+    return load.getDirtyBytes()
+        + load.getDisksList().stream().mapToLong(DiskReport::getStoredBytes).sum();
   }
 
   private boolean isDecommissioned(ServerRecord server) {

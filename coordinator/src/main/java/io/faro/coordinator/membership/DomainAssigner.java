@@ -14,9 +14,9 @@ final class DomainAssigner {
 
   /**
    * Returns an empty domain if there is one. Otherwise it returns the domain with the most servers
-   * of {@code rack}, because two copies in distinct domains are in distinct racks only if racks do
-   * not span domains. A domain is passed over once it exceeds the smallest by a quarter of the mean
-   * size. Without a rack, the result is the smallest domain.
+   * of {@code rack}, because that leaves the most pairs of servers that differ in both. A domain is
+   * passed over once it exceeds the smallest by a quarter of the mean size. Without a rack, the
+   * result is the smallest domain.
    */
   static int chooseDomain(Collection<ServerRecord> servers, String rack) {
     int[] sizes = new int[DOMAIN_COUNT];

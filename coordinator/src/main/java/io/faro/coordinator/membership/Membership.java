@@ -45,6 +45,7 @@ public final class Membership {
   private final ClusterState state;
   private final Map<Integer, ServerActivity> activitiesById = new LinkedHashMap<>();
   private boolean broadcastDue;
+  private boolean racksUpdated;
 
   /** When most of the fleet was last silent. Servers get a whole dead timeout to reconnect. */
   private long lastIsolatedMillis;
@@ -77,6 +78,7 @@ public final class Membership {
     } else if (request.getIncarnation() != server.getRegistration().getIncarnation()) {
       startIncarnation(server, request, address);
     }
+    updateRacks();
     return RegisterServerResponse.newBuilder()
         .setClusterId(state.getCluster().getClusterId())
         .setServerId(getId(server))
@@ -127,6 +129,10 @@ public final class Membership {
 
   /** Declares silent servers dead, and announces urgent map changes. */
   public void tick() {
+    if (!racksUpdated) {
+      // A leader of version 0.1.0 records the racks but does not publish them.
+      updateRacks();
+    }
     long nowMillis = clock.getMillis();
     if (isMostOfFleetSilent()) {
       lastIsolatedMillis = nowMillis;
@@ -182,7 +188,7 @@ public final class Membership {
           member.getAddress(),
           ProtoConversions.fromProto(member.getStatus()),
           member.getRepairEpoch());
-      advanceMapVersion(previous != null && startsRepair(previous.getMember(), member));
+      advanceMapVersion(previous == null || startsRepair(previous.getMember(), member));
       mapEncoder.recordChange(member);
       broadcastDue |=
           previous != null && !previous.getMember().getAddress().equals(member.getAddress());
@@ -200,6 +206,7 @@ public final class Membership {
     advanceMapVersion(true);
     mapEncoder.resetChanges();
     activitiesById.remove(getId(server));
+    updateRacks();
   }
 
   /** Returns the lock entry that names the current incarnation of {@code server}, if any. */
@@ -238,6 +245,11 @@ public final class Membership {
 
   public long getInventoryIntervalMillis() {
     return INVENTORY_MILLIS_PER_SERVER * state.getServers().size();
+  }
+
+  private void updateRacks() {
+    racksUpdated = true;
+    Racks.listUpdates(state.getServers()).forEach(this::putServer);
   }
 
   private boolean isOverdue(ServerRecord server) {
@@ -360,11 +372,17 @@ public final class Membership {
         : MemberStatus.MEMBER_STATUS_ACTIVE;
   }
 
+  /** Returns whether holders must check their copies. Only a planned restart needs no check. */
   private static boolean startsRepair(MemberEntry previous, MemberEntry current) {
     return current.getRepairEpoch() != previous.getRepairEpoch()
+        || current.getRackHash() != previous.getRackHash()
         || (current.getStatus() != previous.getStatus()
-            && (current.getStatus() == MemberStatus.MEMBER_STATUS_DEAD
-                || current.getStatus() == MemberStatus.MEMBER_STATUS_DECOMMISSIONING));
+            && !(holdsCopies(previous) && holdsCopies(current)));
+  }
+
+  private static boolean holdsCopies(MemberEntry member) {
+    return member.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
+        || member.getStatus() == MemberStatus.MEMBER_STATUS_MAINTENANCE;
   }
 
   private void advanceMapVersion(boolean startsRepair) {

@@ -6,11 +6,27 @@ import io.faro.core.Address;
  * A server in the cluster map.
  *
  * @param serverId positive, and never reused
- * @param domain the upgrade domain, which never changes
+ * @param domain the upgrade domain, which is assigned when the server joins
+ * @param rackHash a hash of the declared rack; 0 if the server declares none, or if the cluster has
+ *     only one rack
  * @param repairEpoch rises whenever the server may have lost blocks: after a crash, a failed disk,
  *     or a return with an old or empty disk
  */
-public record Member(int serverId, Address address, int domain, Status status, long repairEpoch) {
+public record Member(
+    int serverId, Address address, int domain, int rackHash, Status status, long repairEpoch) {
+  /** Creates a member without a rack. */
+  public Member(int serverId, Address address, int domain, Status status, long repairEpoch) {
+    this(serverId, address, domain, 0, status, repairEpoch);
+  }
+
+  /**
+   * Returns whether this server and {@code other} may hold the two copies of a block: neither one
+   * upgrade wave nor the failure of one rack takes both.
+   */
+  public boolean isIndependentOf(Member other) {
+    return domain != other.domain && (rackHash == 0 || rackHash != other.rackHash);
+  }
+
   /** What the coordinator last recorded. Clients treat it as a hint. */
   public enum Status {
     ACTIVE,

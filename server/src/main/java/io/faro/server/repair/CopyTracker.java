@@ -4,13 +4,15 @@ import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.Member;
+import io.faro.server.repair.RepairPolicy.Goal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The blocks of one index page that still lack copies, and the domains that have them. */
+/** The blocks of one index page that still lack copies, and the peers that have them. */
 final class CopyTracker {
   private record BlockId(long attemptId, int partition, int sequence) {
     static BlockId of(BlockIndex entries, int index) {
@@ -19,16 +21,16 @@ final class CopyTracker {
     }
   }
 
-  private record Holders(int entryIndex, List<Integer> domains) {}
+  private record Holders(int entryIndex, List<Member> peers) {}
 
   private final BlockIndex page;
-  private final int copyCount;
+  private final Goal goal;
   private final Map<BlockId, Holders> holdersByBlock = new LinkedHashMap<>();
 
   /** Tracks the blocks of {@code page} that may belong to {@code placement}. */
-  CopyTracker(BlockIndex page, GroupPlacement placement, int copyCount) {
+  CopyTracker(BlockIndex page, GroupPlacement placement, Goal goal) {
     this.page = page;
-    this.copyCount = copyCount;
+    this.goal = goal;
     for (int index = 0; index < page.size(); index++) {
       if (placement.isUsedBy(page.getAttemptId(index))) {
         holdersByBlock.putIfAbsent(BlockId.of(page, index), new Holders(index, new ArrayList<>()));
@@ -55,20 +57,20 @@ final class CopyTracker {
     return incomplete;
   }
 
-  /** Records that a server of {@code domain} lists {@code entries}. */
-  void recordCopies(int domain, BlockIndex entries) {
+  /** Records that {@code peer} lists {@code entries}. */
+  void recordCopies(Member peer, BlockIndex entries) {
     for (int index = 0; index < entries.size(); index++) {
-      recordCopy(domain, BlockId.of(entries, index));
+      recordCopy(peer, BlockId.of(entries, index));
     }
   }
 
-  /** Records that a server of {@code domain} has stored {@code blocks}. */
-  void recordCopies(int domain, ByteBuffer blocks) {
+  /** Records that {@code peer} has stored {@code blocks}. */
+  void recordCopies(Member peer, ByteBuffer blocks) {
     for (int offset = blocks.position();
         offset < blocks.limit();
         offset += BlockFormat.getBlockLength(blocks, offset)) {
       recordCopy(
-          domain,
+          peer,
           new BlockId(
               BlockFormat.getAttemptId(blocks, offset),
               BlockFormat.getPartition(blocks, offset),
@@ -76,12 +78,12 @@ final class CopyTracker {
     }
   }
 
-  /** Returns the blocks that {@code domain} should get, in batches of about {@code batchBytes}. */
-  List<BlockIndex> listMissing(int domain, int batchBytes) {
+  /** Returns the blocks that {@code peer} should get, in batches of about {@code batchBytes}. */
+  List<BlockIndex> listMissing(Member peer, int batchBytes) {
     List<BlockIndex> batches = new ArrayList<>();
     long remainingBytes = 0;
     for (Holders holders : holdersByBlock.values()) {
-      if (!holders.domains.contains(domain)) {
+      if (holders.peers.isEmpty() || completesPair(holders, peer)) {
         int blockBytes = BlockFormat.HEADER_BYTES + page.getPayloadLength(holders.entryIndex);
         if (blockBytes > remainingBytes) {
           batches.add(new BlockIndex());
@@ -94,13 +96,19 @@ final class CopyTracker {
     return batches;
   }
 
-  private void recordCopy(int domain, BlockId block) {
+  private void recordCopy(Member peer, BlockId block) {
     Holders holders = holdersByBlock.get(block);
-    if (holders != null && !holders.domains.contains(domain)) {
-      holders.domains.add(domain);
-      if (holders.domains.size() >= copyCount) {
-        holdersByBlock.remove(block);
-      }
+    if (holders == null) {
+      return;
     }
+    if (goal.copyCount() == 1 || completesPair(holders, peer)) {
+      holdersByBlock.remove(block);
+    } else if (!holders.peers.contains(peer)) {
+      holders.peers.add(peer);
+    }
+  }
+
+  private boolean completesPair(Holders holders, Member peer) {
+    return holders.peers.stream().anyMatch(holder -> goal.separation().test(holder, peer));
   }
 }

@@ -62,7 +62,7 @@ final class GroupCopier {
               page.inlineBlocks().release();
               listingIncomplete |= page.incomplete();
               CompletableFuture<Void> copied =
-                  copyPage(new CopyTracker(page.entries(), group.placement(), goal.copyCount()));
+                  copyPage(new CopyTracker(page.entries(), group.placement(), goal));
               return page.nextCursor() == 0
                   ? copied.thenRun(this::checkListing)
                   : copied.thenCompose(ignored -> copyFrom(page.nextCursor()));
@@ -120,7 +120,7 @@ final class GroupCopier {
                     ? context.peers.checkServing(peer)
                     : CompletableFuture.completedFuture(null),
             context.loop)
-        .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer.domain(), page)));
+        .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer, page)));
   }
 
   private CompletableFuture<Void> pushMissing(Member peer, CopyTracker tracker) {
@@ -131,7 +131,7 @@ final class GroupCopier {
         .thenCompose(
             ignored ->
                 runInSequence(
-                    tracker.listMissing(peer.domain(), context.batchBytes).iterator(),
+                    tracker.listMissing(peer, context.batchBytes).iterator(),
                     batch ->
                         context
                             .store
@@ -154,7 +154,7 @@ final class GroupCopier {
         .thenRun(
             () -> {
               context.throttle.recordCopied(byteCount);
-              tracker.recordCopies(peer.domain(), blocks.nioBuffer());
+              tracker.recordCopies(peer, blocks.nioBuffer());
             })
         .whenComplete((ignored, failure) -> blocks.release());
   }

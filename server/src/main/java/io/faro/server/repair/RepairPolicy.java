@@ -1,76 +1,108 @@
 package io.faro.server.repair;
 
 import io.faro.core.Durability;
-import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
- * Decides which groups a change of the cluster map affects, and where their copies belong.
+ * Decides where the copies of a group belong.
  *
  * <p>A server does not know which peer has the other copy of a block. Copies therefore count only
- * on a group's first {@link #TARGET_COUNT} live candidates, and a holder checks the group whenever
- * one of the first {@link #WATCHED_COUNT} loses blocks. The difference is slack for members that
- * join or return, and so shift the order.
+ * on the {@linkplain #listWatched watched} candidates of the group, and every holder checks the
+ * group when one of those loses blocks or ceases to be watched.
  */
 final class RepairPolicy {
   static final int TARGET_COUNT = 6;
   static final int WATCHED_COUNT = 12;
 
+  /** The rest of {@link #WATCHED_COUNT} can take the second copy of a holder in that rack. */
+  private static final int MAX_WATCHED_COUNT_PER_RACK = 8;
+
+  /** What separates the two copies of a block. */
+  enum Separation implements BiPredicate<Member, Member> {
+    RACK_AND_DOMAIN,
+    /** Applies while the live servers have no pair that differs in both. */
+    DOMAIN;
+
+    @Override
+    public boolean test(Member first, Member second) {
+      return this == DOMAIN ? first.domain() != second.domain() : first.isIndependentOf(second);
+    }
+
+    List<Member> listPartners(Member holder, List<Member> members) {
+      return members.stream().filter(member -> test(holder, member)).toList();
+    }
+
+    List<Member> listPaired(List<Member> members) {
+      return members.stream()
+          .filter(first -> members.stream().anyMatch(second -> test(first, second)))
+          .toList();
+    }
+  }
+
   /**
    * What one holder must establish for each of its blocks of a group.
    *
    * @param peers the servers whose copies count, in order of preference
-   * @param copyCount the number of domains among {@code peers} that must have the block
+   * @param copyCount the number of {@code peers} that must have the block, from 0 to 2
    * @param sync whether a new copy must be on disk, because it is the only one that remains
+   * @param separation what two such peers must satisfy
    */
-  record Goal(List<Member> peers, int copyCount, boolean sync) {}
+  record Goal(List<Member> peers, int copyCount, boolean sync, Separation separation) {}
 
   private RepairPolicy() {}
 
-  /** Returns the ids of the servers that lost blocks, or all of them, between the two maps. */
-  static Set<Integer> findLossyServers(ClusterMap previousMap, ClusterMap currentMap) {
-    Set<Integer> serverIds = new TreeSet<>();
-    for (Member previous : previousMap.getMembers()) {
-      Member current = currentMap.findMember(previous.serverId());
-      if (current == null
-          || current.repairEpoch() != previous.repairEpoch()
-          || (isDead(current) && !isDead(previous))) {
-        serverIds.add(previous.serverId());
+  /**
+   * Returns the shortest prefix of {@code order} with {@link #WATCHED_COUNT} live members, of which
+   * at most {@link #MAX_WATCHED_COUNT_PER_RACK} are counted in each rack.
+   */
+  static List<Member> listWatched(List<Member> order) {
+    List<Member> watched = new ArrayList<>();
+    Map<Integer, Integer> liveCountsByRack = new HashMap<>();
+    int liveCount = 0;
+    for (int index = 0; index < order.size() && liveCount < WATCHED_COUNT; index++) {
+      Member member = order.get(index);
+      watched.add(member);
+      if (isLive(member)
+          && (member.rackHash() == 0
+              || liveCountsByRack.merge(member.rackHash(), 1, Integer::sum)
+                  <= MAX_WATCHED_COUNT_PER_RACK)) {
+        liveCount++;
       }
     }
-    return serverIds;
+    return watched;
   }
 
-  /** Returns whether a server that is live in {@code currentMap} was not in {@code previousMap}. */
-  static boolean hasGainedServers(ClusterMap previousMap, ClusterMap currentMap) {
-    return currentMap.getMembers().stream()
-        .filter(RepairPolicy::isLive)
-        .map(member -> previousMap.findMember(member.serverId()))
-        .anyMatch(previous -> previous == null || !isLive(previous));
+  static boolean containsServer(List<Member> members, int serverId) {
+    return members.stream().anyMatch(member -> member.serverId() == serverId);
   }
 
-  /** Returns whether a loss on one of {@code serverIds} concerns the holders of {@code order}. */
-  static boolean watchesAny(List<Member> order, Set<Integer> serverIds) {
-    int liveCount = 0;
-    for (Member member : order) {
-      if (serverIds.contains(member.serverId())) {
-        return true;
-      }
-      if (isLive(member) && ++liveCount == WATCHED_COUNT) {
-        break;
+  /** Returns the best separation that the live ones among {@code members} allow. */
+  static Separation selectSeparation(List<Member> members) {
+    List<Member> liveMembers = members.stream().filter(RepairPolicy::isLive).toList();
+    return Separation.RACK_AND_DOMAIN.listPaired(liveMembers).isEmpty()
+        ? Separation.DOMAIN
+        : Separation.RACK_AND_DOMAIN;
+  }
+
+  /**
+   * Returns whether a writer tries a dead server: one of the primaries, or one that precedes the
+   * first independent pair of live candidates.
+   */
+  static boolean writerTriesDeadServer(List<Member> watched) {
+    for (int index = 0; index < watched.size(); index++) {
+      if (isDead(watched.get(index))) {
+        return index < GroupPlacement.PRIMARY_CANDIDATE_COUNT
+            || selectSeparation(watched.subList(0, index)) == Separation.DOMAIN;
       }
     }
     return false;
-  }
-
-  /** Returns whether the other holders would notice a loss on {@code serverId}. */
-  static boolean isWatched(List<Member> order, int serverId) {
-    return watchesAny(order, Set.of(serverId));
   }
 
   /**
@@ -78,33 +110,44 @@ final class RepairPolicy {
    *
    * @param leaving whether the copies of {@code self} are about to disappear
    */
-  static Goal computeGoal(List<Member> order, Member self, Durability durability, boolean leaving) {
-    boolean ownCopyCounts =
-        !leaving && (durability == Durability.DISK || isWatched(order, self.serverId()));
-    List<Member> peers = new ArrayList<>();
-    for (Member member : order) {
-      boolean redundant = ownCopyCounts && member.domain() == self.domain();
-      if (peers.size() < TARGET_COUNT
-          && isLive(member)
-          && member.serverId() != self.serverId()
-          && !redundant) {
-        peers.add(member);
-      }
+  static Goal computeGoal(
+      List<Member> watched, Member self, Durability durability, boolean leaving) {
+    List<Member> peers =
+        watched.stream()
+            .filter(member -> isLive(member) && member.serverId() != self.serverId())
+            .toList();
+    if (durability == Durability.DISK) {
+      return new Goal(limitTargets(peers), leaving ? 1 : 0, true, Separation.DOMAIN);
     }
-    int totalCount = durability == Durability.DISK ? 1 : 2;
-    if (ownCopyCounts) {
-      return new Goal(peers, totalCount - 1, false);
+    boolean ownCopyCounts = !leaving && containsServer(watched, self.serverId());
+    Separation separation = selectSeparation(ownCopyCounts ? watched : peers);
+    List<Member> partners = separation.listPartners(self, peers);
+    List<Member> pairedPeers = separation.listPaired(peers);
+    if (ownCopyCounts && (!partners.isEmpty() || pairedPeers.isEmpty())) {
+      return new Goal(limitTargets(partners), 1, false, separation);
     }
-    int domainCount = peers.stream().map(Member::domain).collect(Collectors.toSet()).size();
-    int copyCount = Math.max(1, Math.min(totalCount, domainCount));
-    return new Goal(peers, copyCount, copyCount == 1);
+    if (pairedPeers.isEmpty()) {
+      return new Goal(limitTargets(peers), 1, true, separation);
+    }
+    // The leading peers may all be in one rack.
+    Stream<Member> partnersOfFirst =
+        separation.listPartners(pairedPeers.get(0), peers).stream().limit(TARGET_COUNT / 2);
+    return new Goal(
+        Stream.concat(limitTargets(pairedPeers).stream(), partnersOfFirst).distinct().toList(),
+        2,
+        false,
+        separation);
   }
 
-  private static boolean isLive(Member member) {
+  static boolean isLive(Member member) {
     return !isDead(member) && member.status() != Member.Status.DECOMMISSIONING;
   }
 
   static boolean isDead(Member member) {
     return member.status() == Member.Status.DEAD;
+  }
+
+  private static List<Member> limitTargets(List<Member> members) {
+    return members.stream().limit(TARGET_COUNT).toList();
   }
 }

@@ -1,24 +1,22 @@
 package io.faro.server.repair;
 
 import io.faro.core.Durability;
-import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
-import io.faro.core.placement.Member;
+import io.faro.server.repair.MapChange.Effect;
 import io.faro.storage.StoredGroup;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which of a server's groups may lack copies. It does no I/O. Not thread-safe. */
 final class RepairQueue {
   private record Key(long applicationId, GroupPlacement placement) {}
 
-  /** One pass over a group. It settles only the doubts that existed when it started. */
-  record Pass(StoredGroup group, long doubtCount) {}
+  /** One pass over a group. It settles the group only if no invalidation follows its start. */
+  record Pass(StoredGroup group, long invalidationCount) {}
 
   private static final class Entry {
     StoredGroup group;
@@ -27,7 +25,7 @@ final class RepairQueue {
     boolean busy;
 
     /** How often an event made the group's replication uncertain. */
-    long doubtCount;
+    long invalidationCount;
 
     /** The group version of the last successful pass; -1 if none. */
     long copiedVersion = -1;
@@ -59,10 +57,7 @@ final class RepairQueue {
    */
   List<StoredGroup> update(
       List<StoredGroup> groups, ClusterMap map, int serverId, boolean nowLeaving) {
-    ClusterMap previousMap = accountedMap;
-    Set<Integer> lossyIds =
-        previousMap == null ? Set.of() : RepairPolicy.findLossyServers(previousMap, map);
-    boolean orderShifted = previousMap == null || RepairPolicy.hasGainedServers(previousMap, map);
+    MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
@@ -74,15 +69,18 @@ final class RepairQueue {
       entry.group = group;
       entries.put(key, entry);
       boolean replicated = group.placement().durability() == Durability.REPLICATED;
-      if (known == null || orderShifted) {
+      if (known == null || change == null || !change.isEmpty()) {
         entry.watched = !replicated || isWatched(group, map, serverId);
       }
-      boolean affected = replicated && isAffected(group, previousMap, map, lossyIds, serverId);
-      if (affected) {
+      Effect effect = Effect.NONE;
+      if (replicated) {
+        effect = change == null ? Effect.LOSS : change.computeEffect(group, serverId);
+      }
+      if (effect == Effect.LOSS) {
         affectedGroups.add(group);
       }
-      if (affected || (nowLeaving && !leaving)) {
-        entry.doubtCount++;
+      if (effect != Effect.NONE || (nowLeaving && !leaving)) {
+        entry.invalidationCount++;
         entry.pending = true;
       }
       entry.pending |= hasUncopiedAppends(entry, nowLeaving);
@@ -98,11 +96,11 @@ final class RepairQueue {
   }
 
   /**
-   * Marks the groups that were appended to while one of their primary candidates is dead. That
-   * server may be cut off from the coordinators only and still take writes, and its later loss
-   * would not change the map.
+   * Marks the groups that were appended to while a candidate that writers try is dead. That server
+   * may be cut off from the coordinators only and still take writes, and its later loss would not
+   * change the map.
    */
-  void markWritesBesideDeadServers() {
+  void markGroupsWithDeadCandidate() {
     ClusterMap map = accountedMap;
     if (map == null) {
       return;
@@ -111,9 +109,7 @@ final class RepairQueue {
       if (!entry.pending
           && entry.group.placement().durability() == Durability.REPLICATED
           && entry.group.version() != entry.copiedVersion
-          && computeOrder(entry.group, map).stream()
-              .limit(GroupPlacement.PRIMARY_CANDIDATE_COUNT)
-              .anyMatch(RepairPolicy::isDead)) {
+          && RepairPolicy.writerTriesDeadServer(MapChange.listWatched(entry.group, map))) {
         entry.pending = true;
         pendingBytes += entry.group.storedBytes();
         runnableEntries.put(toKey(entry.group), entry);
@@ -129,13 +125,13 @@ final class RepairQueue {
     Entry entry = runnableEntries.values().iterator().next();
     runnableEntries.remove(toKey(entry.group));
     entry.busy = true;
-    return new Pass(entry.group, entry.doubtCount);
+    return new Pass(entry.group, entry.invalidationCount);
   }
 
   /** Records that {@code pass} met its goal. */
   void finishPass(Pass pass) {
     Entry entry = entries.get(toKey(pass.group));
-    if (entry != null && entry.busy && entry.doubtCount == pass.doubtCount) {
+    if (entry != null && entry.busy && entry.invalidationCount == pass.invalidationCount) {
       entry.copiedVersion = pass.group.version();
       if (entry.group.version() == entry.copiedVersion || !hasUncopiedAppends(entry, leaving)) {
         entry.pending = false;
@@ -166,29 +162,9 @@ final class RepairQueue {
         || ((leaving || !entry.watched) && entry.group.version() != entry.copiedVersion);
   }
 
-  private static boolean isAffected(
-      StoredGroup group,
-      @Nullable ClusterMap previousMap,
-      ClusterMap map,
-      Set<Integer> lossyIds,
-      int serverId) {
-    if (previousMap == null) {
-      return true;
-    }
-    // A removed server is only in the previous order, and a new one only in the current order.
-    return !lossyIds.isEmpty()
-        && (lossyIds.contains(serverId)
-            || RepairPolicy.watchesAny(computeOrder(group, previousMap), lossyIds)
-            || RepairPolicy.watchesAny(computeOrder(group, map), lossyIds));
-  }
-
   private static boolean isWatched(StoredGroup group, ClusterMap map, int serverId) {
     return group.placement().pinnedServerIds().contains(serverId)
-        || RepairPolicy.isWatched(computeOrder(group, map), serverId);
-  }
-
-  static List<Member> computeOrder(StoredGroup group, ClusterMap map) {
-    return CandidateOrder.compute(group.applicationId(), group.placement(), map);
+        || RepairPolicy.containsServer(MapChange.listWatched(group, map), serverId);
   }
 
   private static Key toKey(StoredGroup group) {

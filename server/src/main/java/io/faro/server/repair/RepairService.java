@@ -91,7 +91,7 @@ public final class RepairService implements AutoCloseable {
         new GroupCopier.Context(
             store, new PeerClient(client, loop), throttle, loop, settings.batchBytes());
     this.recheckTimer =
-        loop.scheduleRepeating(DEAD_SERVER_RECHECK_INTERVAL, this::recheckBesideDeadServers);
+        loop.scheduleRepeating(DEAD_SERVER_RECHECK_INTERVAL, this::recheckGroupsWithDeadCandidate);
   }
 
   public void updateClusterMap(ClusterMap map, int ownServerId) {
@@ -169,10 +169,10 @@ public final class RepairService implements AutoCloseable {
     startPasses();
   }
 
-  private void recheckBesideDeadServers() {
+  private void recheckGroupsWithDeadCandidate() {
     if (clusterMap.getMembers().stream().anyMatch(RepairPolicy::isDead)) {
       scanGroups();
-      queue.markWritesBesideDeadServers();
+      queue.markGroupsWithDeadCandidate();
       publishProgress();
       startPasses();
     }
@@ -194,7 +194,7 @@ public final class RepairService implements AutoCloseable {
   private CompletableFuture<Void> copyGroup(StoredGroup group, Member self) {
     RepairPolicy.Goal goal =
         RepairPolicy.computeGoal(
-            RepairQueue.computeOrder(group, clusterMap),
+            MapChange.listWatched(group, clusterMap),
             self,
             group.placement().durability(),
             leaving);

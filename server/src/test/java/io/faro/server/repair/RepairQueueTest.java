@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Address;
 import io.faro.core.Durability;
+import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.server.repair.RepairPolicy.Separation;
 import io.faro.server.repair.RepairQueue.Pass;
 import io.faro.storage.StoredGroup;
 import java.util.ArrayList;
@@ -18,7 +20,8 @@ import org.junit.jupiter.api.Test;
 class RepairQueueTest {
   private static final ClusterMap MAP = newMap();
   private static final StoredGroup GROUP = newGroup(1);
-  private static final List<Member> ORDER = RepairQueue.computeOrder(GROUP, MAP);
+  private static final List<Member> ORDER =
+      CandidateOrder.compute(GROUP.applicationId(), GROUP.placement(), MAP);
 
   private final RepairQueue queue = new RepairQueue(MAP);
 
@@ -63,11 +66,11 @@ class RepairQueueTest {
     ClusterMap map = new ClusterMap(2, members);
     queue.update(List.of(GROUP), map, 1, false);
     queue.finishPass(queue.startPass());
-    queue.markWritesBesideDeadServers();
+    queue.markGroupsWithDeadCandidate();
     assertThat(queue.getPendingBytes()).isZero();
 
     queue.update(List.of(newGroup(2)), map, 1, false);
-    queue.markWritesBesideDeadServers();
+    queue.markGroupsWithDeadCandidate();
 
     assertThat(queue.startPass().group().version()).isEqualTo(2);
   }
@@ -77,10 +80,15 @@ class RepairQueueTest {
     Member self = ORDER.get(50);
 
     queue.update(List.of(GROUP), MAP, self.serverId(), false);
-    Goal goal = RepairPolicy.computeGoal(ORDER, self, Durability.REPLICATED, false);
+    Goal goal =
+        RepairPolicy.computeGoal(
+            RepairPolicy.listWatched(ORDER), self, Durability.REPLICATED, false);
 
     assertThat(queue.getPendingBytes()).isPositive();
-    assertThat(goal).isEqualTo(new Goal(ORDER.subList(0, RepairPolicy.TARGET_COUNT), 2, false));
+    assertThat(goal)
+        .isEqualTo(
+            new Goal(
+                ORDER.subList(0, RepairPolicy.TARGET_COUNT), 2, false, Separation.RACK_AND_DOMAIN));
   }
 
   @Test
@@ -93,7 +101,8 @@ class RepairQueueTest {
         RepairPolicy.computeGoal(
             List.of(self, sameDomain, otherDomain), self, Durability.REPLICATED, false);
 
-    assertThat(goal).isEqualTo(new Goal(List.of(otherDomain), 1, false));
+    assertThat(goal)
+        .isEqualTo(new Goal(List.of(otherDomain), 1, false, Separation.RACK_AND_DOMAIN));
   }
 
   private static StoredGroup newGroup(long version) {

@@ -13,6 +13,7 @@ public final class ServerHealth {
     return server.getLive()
         && server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
         && server.getPhase() == ServerPhase.SERVER_PHASE_SERVING
+        && !server.getRepairCheckPending()
         && server.getUnderReplicatedBytes() == 0;
   }
 }

@@ -79,8 +79,8 @@ public final class ServerLink {
     return member.serverId();
   }
 
-  public int getDomain() {
-    return member.domain();
+  public Member getMember() {
+    return member;
   }
 
   /** Returns the open connection, if any. Its identity stands for the server's incarnation. */

@@ -85,12 +85,21 @@ final class GroupPlanner {
       // Upgrades restart the domains in order. If the replicas are many waves apart, one of them
       // usually keeps a job's blocks in memory until they are read.
       int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
-      Member selected = pinned.size() < replicaCount ? takeUnusedMember(pinned, minDistance) : null;
-      selected =
-          selected != null ? selected : selectLessLoaded(preferredMembers, pinned, minDistance);
-      selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, minDistance);
-      selected = selected != null ? selected : selectLessLoaded(activeMembers, pinned, 1);
-      selected = selected != null ? selected : selectLessLoaded(members, pinned, 1);
+      Predicate<Member> isDistant =
+          member ->
+              pinned.stream()
+                  .allMatch(other -> computeDomainDistance(member, other) >= minDistance);
+      Predicate<Member> isIndependent = member -> pinned.stream().allMatch(member::isIndependentOf);
+      Predicate<Member> hasOwnDomain =
+          member -> pinned.stream().allMatch(other -> other.domain() != member.domain());
+      Member selected =
+          pinned.size() < replicaCount
+              ? takeUnusedMember(pinned.size(), isIndependent.and(isDistant))
+              : null;
+      selected = selected != null ? selected : selectActive(isIndependent, isDistant);
+      // With two racks, the third candidate shares one. Writers skip it where it does not fit.
+      selected = selected != null ? selected : selectActive(hasOwnDomain, isDistant);
+      selected = selected != null ? selected : selectLessLoaded(members, hasOwnDomain);
       if (selected == null) {
         break;
       }
@@ -106,22 +115,26 @@ final class GroupPlanner {
    * Selects the next candidate among the members that have had its rank least often. Every prefix
    * of the groups is thus balanced, both in copies and in first candidates, which serve the reads.
    */
-  private @Nullable Member takeUnusedMember(List<Member> pinned, int minDistance) {
-    List<Member> unused = unusedMembersByRank.get(pinned.size());
+  private @Nullable Member takeUnusedMember(int rank, Predicate<Member> isEligible) {
+    List<Member> unused = unusedMembersByRank.get(rank);
     if (unused.isEmpty()) {
       unused.addAll(preferredMembers);
     }
-    Member selected = selectLessLoaded(unused, pinned, minDistance);
+    Member selected = selectLessLoaded(unused, isEligible);
     unused.remove(selected);
     return selected;
   }
 
-  /** Returns the better of two random members whose domains are far enough from the pinned ones. */
-  private @Nullable Member selectLessLoaded(
-      List<Member> pool, List<Member> pinned, int minDistance) {
-    Predicate<Member> isEligible =
-        member ->
-            pinned.stream().allMatch(other -> computeDomainDistance(member, other) >= minDistance);
+  /** Returns an eligible active member, if possible one that is preferred and distant. */
+  private @Nullable Member selectActive(Predicate<Member> isEligible, Predicate<Member> isDistant) {
+    Member selected = selectLessLoaded(preferredMembers, isEligible.and(isDistant));
+    selected =
+        selected != null ? selected : selectLessLoaded(activeMembers, isEligible.and(isDistant));
+    return selected != null ? selected : selectLessLoaded(activeMembers, isEligible);
+  }
+
+  /** Returns the less loaded of two random eligible members. */
+  private @Nullable Member selectLessLoaded(List<Member> pool, Predicate<Member> isEligible) {
     Member first = sampleMember(pool, isEligible);
     if (first == null) {
       return null;

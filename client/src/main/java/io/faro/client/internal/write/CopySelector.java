@@ -2,6 +2,7 @@ package io.faro.client.internal.write;
 
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
+import io.faro.core.placement.Member;
 import io.faro.transport.rpc.RpcConnection;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
@@ -37,8 +38,8 @@ final class CopySelector {
   private final long nowNanos;
   private final IntArrayList selectedIndexes = new IntArrayList(2);
 
-  /** The domains of the selected servers, and of those whose opening connection is waited for. */
-  private final IntArrayList claimedDomains = new IntArrayList(2);
+  /** The selected servers, and those whose opening connection is waited for. */
+  private final List<Member> claimedMembers = new ArrayList<>(2);
 
   private boolean sawFailure;
 
@@ -99,8 +100,8 @@ final class CopySelector {
   private void claim(int index, Duration connectWait) {
     ServerLink link = candidates.getLink(index);
     sawFailure |= link.hasFailed();
-    if (isDomainFree(link) && (link.isWritable() || link.isConnecting(connectWait))) {
-      claimedDomains.add(link.getDomain());
+    if (isIndependent(link) && (link.isWritable() || link.isConnecting(connectWait))) {
+      claimedMembers.add(link.getMember());
       if (link.isWritable()) {
         selectedIndexes.add(index);
       }
@@ -109,12 +110,12 @@ final class CopySelector {
 
   private boolean awaitsProbe(int index, long sinceNanos) {
     ServerLink link = candidates.getLink(index);
-    return isDomainFree(link)
+    return isIndependent(link)
         && (link.requireObservationSince(sinceNanos, PROBE_WAIT)
             || link.isConnecting(SILENCE_WAIT));
   }
 
-  /** At most one domain is available: asks a server of it for a disk acknowledgement. */
+  /** No independent pair is available: asks one server for a disk acknowledgement. */
   private Selection selectSingleCopy() {
     if (slice.getRequiredCopyCount() > 1) {
       for (int index = 0; index < candidates.size(); index++) {
@@ -146,11 +147,12 @@ final class CopySelector {
     return latestNanos;
   }
 
-  private boolean isDomainFree(ServerLink link) {
-    return !slice.hasCopyInDomain(link.getDomain()) && !claimedDomains.contains(link.getDomain());
+  private boolean isIndependent(ServerLink link) {
+    return slice.acceptsCopyOn(link)
+        && claimedMembers.stream().allMatch(link.getMember()::isIndependentOf);
   }
 
   private boolean isFullyClaimed() {
-    return slice.copies.size() + claimedDomains.size() >= slice.getRequiredCopyCount();
+    return slice.copies.size() + claimedMembers.size() >= slice.getRequiredCopyCount();
   }
 }

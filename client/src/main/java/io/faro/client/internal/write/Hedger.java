@@ -114,7 +114,7 @@ final class Hedger {
   private int findSpare(Slice slice, CandidateList candidates, int candidateCount) {
     for (int index = 0; index < candidateCount; index++) {
       ServerLink link = candidates.getLink(index);
-      if (candidates.isEligibleSpare(index) && !slice.hasCopyInDomain(link.getDomain())) {
+      if (candidates.isEligibleSpare(index) && slice.acceptsCopyOn(link)) {
         link.probeIfDue();
         if (queues.hasHeadroom(link, slice)) {
           if (!context.hasElapsed(link.getLastResponseNanos(), MAX_SPARE_SILENCE)) {

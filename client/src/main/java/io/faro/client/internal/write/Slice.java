@@ -87,13 +87,14 @@ final class Slice {
     return false;
   }
 
-  boolean hasCopyInDomain(int domain) {
+  /** Returns whether a copy on {@code link} would be independent of every other copy. */
+  boolean acceptsCopyOn(ServerLink link) {
     for (Copy copy : copies) {
-      if (copy.link.getDomain() == domain) {
-        return true;
+      if (!copy.link.getMember().isIndependentOf(link.getMember())) {
+        return false;
       }
     }
-    return false;
+    return true;
   }
 
   /** Returns whether the slice has lost one of its servers, at {@link #redirectStartNanos}. */

@@ -1,0 +1,88 @@
+package io.faro.server.repair;
+
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.server.repair.RepairPolicy.Separation;
+import io.faro.storage.StoredGroup;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The difference between two cluster maps, and what it means for the copies of a group. */
+final class MapChange {
+  enum Effect {
+    NONE,
+    /** No block was lost, but a copy may be on a server where it no longer counts. */
+    MISPLACEMENT,
+    /** A copy may be lost. */
+    LOSS
+  }
+
+  private final ClusterMap previousMap;
+  private final ClusterMap currentMap;
+  private final Set<Integer> idsWithDataLoss = new HashSet<>();
+
+  /** The servers whose rack or domain has changed. */
+  private final Set<Integer> relocatedIds = new HashSet<>();
+
+  private boolean liveSetChanged;
+
+  MapChange(ClusterMap previousMap, ClusterMap currentMap) {
+    this.previousMap = previousMap;
+    this.currentMap = currentMap;
+    this.liveSetChanged =
+        currentMap.getMembers().stream()
+            .anyMatch(member -> previousMap.findMember(member.serverId()) == null);
+    for (Member previous : previousMap.getMembers()) {
+      Member current = currentMap.findMember(previous.serverId());
+      if (current == null
+          || current.repairEpoch() != previous.repairEpoch()
+          || (RepairPolicy.isDead(current) && !RepairPolicy.isDead(previous))) {
+        idsWithDataLoss.add(previous.serverId());
+      }
+      if (current != null) {
+        liveSetChanged |= RepairPolicy.isLive(current) != RepairPolicy.isLive(previous);
+        if (current.rackHash() != previous.rackHash() || current.domain() != previous.domain()) {
+          relocatedIds.add(previous.serverId());
+        }
+      }
+    }
+  }
+
+  /** Returns whether the change concerns no group, as that of a planned restart does. */
+  boolean isEmpty() {
+    return !liveSetChanged && idsWithDataLoss.isEmpty() && relocatedIds.isEmpty();
+  }
+
+  /** Returns the effect on a replicated group that the server {@code holderId} stores. */
+  Effect computeEffect(StoredGroup group, int holderId) {
+    if (isEmpty()) {
+      return Effect.NONE;
+    }
+    // A removed server is only in the previous list, and a new one only in the current list.
+    List<Member> previous = listWatched(group, previousMap);
+    List<Member> current = listWatched(group, currentMap);
+    List<Integer> serverIds =
+        Stream.concat(previous.stream(), current.stream()).map(Member::serverId).toList();
+    if (idsWithDataLoss.contains(holderId)
+        || serverIds.stream().anyMatch(idsWithDataLoss::contains)) {
+      return Effect.LOSS;
+    }
+    boolean misplaced =
+        serverIds.stream()
+                .anyMatch(
+                    serverId ->
+                        relocatedIds.contains(serverId)
+                            || !RepairPolicy.containsServer(current, serverId))
+            || (RepairPolicy.selectSeparation(previous) == Separation.DOMAIN
+                && RepairPolicy.selectSeparation(current) == Separation.RACK_AND_DOMAIN);
+    return misplaced ? Effect.MISPLACEMENT : Effect.NONE;
+  }
+
+  static List<Member> listWatched(StoredGroup group, ClusterMap map) {
+    return RepairPolicy.listWatched(
+        CandidateOrder.compute(group.applicationId(), group.placement(), map));
+  }
+}
