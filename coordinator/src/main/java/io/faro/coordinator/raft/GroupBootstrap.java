@@ -42,6 +42,7 @@ public final class GroupBootstrap {
     try (DataDirectory directory = DataDirectory.open(dataDirectory)) {
       PeerIdentity identity =
           directory.readIdentity().orElseThrow(() -> newMissingStateException(directory));
+      OpenSegment.truncateInvalidTail(directory.getRaftDirectory(identity), true);
       StateSnapshot survivor;
       try (RaftMember member =
           new RaftMember(

@@ -2,6 +2,7 @@ package io.faro.coordinator.raft;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Detects the states that Ratis never leaves, so that the process can exit and be restarted. One
@@ -15,6 +16,11 @@ final class RaftFailureDetector {
   /** About 10 s. A running election requests votes again after at most 1.4 s. */
   private static final int MAX_IDLE_CANDIDATE_POLLS = 100;
 
+  /** About 30 s, in which the thread that applies entries may also write a snapshot. */
+  private static final int MAX_STALLED_POLLS = 300;
+
+  private OptionalLong laggingIndex = OptionalLong.empty();
+  private int stalledPollCount;
   private int closedPollCount;
   private int idleCandidatePollCount;
 
@@ -30,6 +36,14 @@ final class RaftFailureDetector {
     if (idleCandidatePollCount >= MAX_IDLE_CANDIDATE_POLLS) {
       return Optional.of(
           new IOException("the Raft election has stopped; see its earlier log messages"));
+    }
+    OptionalLong index = member.findLaggingAppliedIndex();
+    stalledPollCount = index.isPresent() && index.equals(laggingIndex) ? stalledPollCount + 1 : 0;
+    laggingIndex = index;
+    if (stalledPollCount >= MAX_STALLED_POLLS) {
+      return Optional.of(
+          new IOException(
+              "the committed Raft entries after " + index.getAsLong() + " are not being applied"));
     }
     return member
         .getStateMachine()

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -72,16 +73,31 @@ final class RaftMember implements AutoCloseable {
             .setParameters(RaftRpcType.newParameters(rpc))
             .build();
     try {
+      OpenSegment.truncateInvalidTail(directory.getRaftDirectory(identity), false);
       server.start();
       division = server.getDivision(groupId);
+      checkNoEntryIsMissing(division.getRaftLog(), stateMachine);
     } catch (IOException | RuntimeException e) {
       server.close();
+      Throwable cause = e;
+      while (cause.getCause() != null) {
+        cause = cause.getCause();
+      }
       throw new IOException(
-          "cannot read the Raft log in "
-              + directory
-              + "; if other coordinators have a quorum, erase the directory: "
-              + e,
+          ("cannot read the Raft log in %s: %s. If the other coordinators have a quorum, erase the"
+                  + " directory; otherwise use 'faro coordinator recover' on the newest readable one")
+              .formatted(directory, cause.getMessage()),
           e);
+    }
+  }
+
+  /** Ratis accepts such a log, and then waits forever for the entry that it lacks. */
+  private static void checkNoEntryIsMissing(RaftLog log, RaftStateMachine stateMachine)
+      throws IOException {
+    if (log.getStartIndex() > stateMachine.getLastAppliedTermIndex().getIndex() + 1) {
+      throw new IOException(
+          "it starts at index %d, and no readable snapshot has the entries before it"
+              .formatted(log.getStartIndex()));
     }
   }
 
@@ -127,6 +143,14 @@ final class RaftMember implements AutoCloseable {
    */
   boolean pollIdleCandidate() {
     return !rpc.pollVoteRequest() && getInfo().isCandidate();
+  }
+
+  /** Returns the last applied index if committed entries follow it; otherwise empty. */
+  OptionalLong findLaggingAppliedIndex() {
+    long appliedIndex = getInfo().getLastAppliedIndex();
+    return appliedIndex < division.getRaftLog().getLastCommittedIndex()
+        ? OptionalLong.of(appliedIndex)
+        : OptionalLong.empty();
   }
 
   Optional<RaftPeer> findLeader() {

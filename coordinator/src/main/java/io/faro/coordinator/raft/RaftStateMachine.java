@@ -8,8 +8,11 @@ import io.faro.core.LocalFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -111,6 +114,24 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public void reinitialize() throws IOException {
     getLifeCycle().startAndTransition(this::loadSnapshot);
+    syncInstalledSnapshot();
+  }
+
+  /** Ratis installs a snapshot by renaming its directory, and syncs nothing. */
+  private void syncInstalledSnapshot() throws IOException {
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    Path file = snapshot.getFile().getPath().toAbsolutePath();
+    Path directory = Objects.requireNonNull(file.getParent());
+    for (Path path :
+        List.of(
+            file,
+            MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(),
+            directory,
+            directory.resolve(".."))) {
+      try (FileChannel channel = FileChannel.open(path)) {
+        channel.force(true);
+      }
+    }
   }
 
   private void loadSnapshot() throws IOException {

@@ -1,0 +1,129 @@
+package io.faro.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.core.Address;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One coordinator with real Ratis storage, restarted after damage to its files. */
+@Timeout(60)
+class DamagedStorageTest {
+  private static final Address ADDRESS = Address.parse("127.0.0.1:9700");
+
+  private final Platform platform = new SystemPlatform();
+  @TempDir private Path directory;
+
+  @BeforeEach
+  void createCluster() throws IOException {
+    GroupBootstrap.createCluster(platform, directory, ADDRESS, List.of(ADDRESS));
+  }
+
+  @AfterEach
+  void closePlatform() {
+    platform.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 40, 303})
+  void tornLastEntryIsDroppedAtStart(int writtenByteCount) throws Exception {
+    appendBatches(3);
+    byte[] tornEntry = new byte[1 << 20];
+    Arrays.fill(tornEntry, 0, writtenByteCount, (byte) 7);
+    // The varint of the length 300.
+    System.arraycopy(new byte[] {(byte) 0xac, 2}, 0, tornEntry, 0, Math.min(2, writtenByteCount));
+    Files.write(findFile("log_inprogress_.*"), tornEntry, StandardOpenOption.APPEND);
+
+    assertThat(appendBatches(1)).isEqualTo(4);
+  }
+
+  @Test
+  void corruptEntryBeforeValidOnesNeedsRecovery() throws Exception {
+    appendBatches(3);
+    Path segment = findFile("log_inprogress_.*");
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length / 2] ^= 1;
+    Files.write(segment, content);
+
+    assertThatThrownBy(() -> appendBatches(0))
+        .hasMessageContainingAll("checksum", "faro coordinator recover");
+    assertThat(GroupBootstrap.recoverCluster(platform, directory, ADDRESS).hasCluster()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void logWithoutItsSnapshotIsRefused(boolean deleteSnapshot) throws Exception {
+    appendBatches(3);
+    appendBatches(3);
+    for (Path segment : listFiles("log_0-.*")) {
+      Files.delete(segment);
+    }
+    for (Path file : listFiles("snapshot\\..*")) {
+      if (deleteSnapshot) {
+        Files.delete(file);
+      } else if (file.toString().endsWith(".md5")) {
+        Files.writeString(file, "X");
+      }
+    }
+
+    assertThatThrownBy(() -> openMember().close()).hasMessageContaining("no readable snapshot");
+    assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
+        .hasMessageContaining("no readable snapshot");
+  }
+
+  /** Leads for one term, and returns the number of batches in the state. */
+  private long appendBatches(int batchCount) throws IOException {
+    try (RaftMember member = openMember()) {
+      member.getGate().offerFloor(VoteGate.EMPTY_POSITION);
+      await().atMost(Duration.ofSeconds(30)).until(() -> member.getInfo().isLeaderReady());
+      for (int index = 0; index < batchCount; index++) {
+        member
+            .append(
+                ChangeBatch.newBuilder()
+                    .setBaseSequence(member.getStateMachine().getSnapshot().getSequence())
+                    .addAllChanges(member.getIdentity().getInitialState().getChangesList())
+                    .build())
+            .join();
+      }
+      return member.getStateMachine().getSnapshot().getSequence();
+    }
+  }
+
+  private RaftMember openMember() throws IOException {
+    try (DataDirectory data = DataDirectory.open(directory)) {
+      return new RaftMember(
+          data,
+          data.readIdentity().orElseThrow(),
+          (peer, method, request) -> CompletableFuture.failedFuture(new IOException("offline")));
+    }
+  }
+
+  private Path findFile(String namePattern) throws IOException {
+    return listFiles(namePattern).get(0);
+  }
+
+  private List<Path> listFiles(String namePattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+    }
+  }
+}
