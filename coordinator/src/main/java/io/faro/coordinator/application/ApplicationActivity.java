@@ -6,9 +6,18 @@ import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.WaitTimes;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /** An application's record with its lease and usage, which are not replicated. */
 final class ApplicationActivity {
+  private static final int MAX_READ_REPORTS = 64;
+
+  private record ReadReport(long remainingMillis, long receivedMillis) {}
+
+  /** In ascending order of both fields: a report replaces earlier ones with more time left. */
+  private final Deque<ReadReport> readReports = new ArrayDeque<>(1);
+
   private final ApplicationRecord record;
   private final WaitSum waitTimes = new WaitSum();
   private ApplicationState state = ApplicationState.APPLICATION_STATE_RUNNING;
@@ -59,8 +68,26 @@ final class ApplicationActivity {
     }
   }
 
-  void addWaitTimes(WaitTimes added) {
+  void addWaitTimes(WaitTimes added, long nowMillis) {
     waitTimes.add(added);
+    if (added.hasMinRemainingReadMillis()) {
+      long remainingMillis = added.getMinRemainingReadMillis();
+      readReports.removeIf(report -> report.remainingMillis() >= remainingMillis);
+      if (readReports.size() == MAX_READ_REPORTS) {
+        readReports.removeFirst();
+      }
+      readReports.add(new ReadReport(remainingMillis, nowMillis));
+    }
+  }
+
+  /** Returns the least time left to a read in the reports since {@code oldestMillis}, if any. */
+  long getMinRemainingReadMillis(long oldestMillis) {
+    readReports.removeIf(report -> report.receivedMillis() < oldestMillis);
+    return readReports.isEmpty() ? Long.MAX_VALUE : readReports.getFirst().remainingMillis();
+  }
+
+  WaitTimes getWaitTimes() {
+    return waitTimes.toWaitTimes().clearMinRemainingReadMillis().build();
   }
 
   ApplicationStatus.Builder toStatus() {
@@ -75,6 +102,6 @@ final class ApplicationActivity {
         .setEndEpochMillis(endEpochMillis)
         .setStoredBytes(storedBytes)
         .setPeakStoredBytes(peakStoredBytes)
-        .setWaitTimes(waitTimes.toWaitTimes().clearMinRemainingReadMillis());
+        .setWaitTimes(getWaitTimes().toBuilder().clearMillisByShuffleId().clearMillisByServerId());
   }
 }

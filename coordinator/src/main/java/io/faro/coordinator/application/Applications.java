@@ -7,11 +7,13 @@ import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.ClusterRecord;
 import io.faro.coordinator.proto.IdRange;
+import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
+import io.faro.transport.Display;
 import io.faro.transport.proto.ApplicationList;
 import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.ApplicationState;
@@ -23,10 +25,11 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.ListApplicationsRequest;
+import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
-import io.faro.transport.proto.ShuffleDeletion;
-import io.faro.transport.proto.ShuffleUsage;
+import io.faro.transport.proto.RenewLeaseResponse;
+import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -35,34 +38,33 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The applications: ids, leases, deletions and quotas. */
 public final class Applications {
-  public static final int MAX_DELETIONS_PER_APPLICATION = 10_000;
-
-  /** Above this total, an application keeps only its newest few deletions. */
-  private static final int MAX_TOTAL_DELETIONS = 200_000;
-
-  private static final int MIN_DELETIONS_PER_APPLICATION = 64;
   private static final int MAX_APPLICATIONS = 100_000;
   private static final int MAX_ENDED_APPLICATIONS = 1_000;
   private static final int MAX_LISTED_APPLICATIONS = 5_000;
-  private static final Logger LOG = LoggerFactory.getLogger(Applications.class);
+
+  /** Three of the intervals at which clients report their wait times. */
+  private static final long WAIT_REPORT_MILLIS = 15_000;
 
   private final CoordinatorSettings settings;
   private final LeaderClock clock;
   private final StateWriter writer;
   private final ClusterState state;
   private final Membership membership;
+  private final Deletions deletions;
+  private final Quota quota;
+  private final SummaryLog summaryLog;
   private final Map<Long, ApplicationActivity> runningById = new LinkedHashMap<>();
   private final Map<Long, ApplicationActivity> endedById = new LinkedHashMap<>();
   private final Map<String, ApplicationActivity> runningByRequestId = new HashMap<>();
-  private final Map<Integer, CountedUsage> usageByServerId = new HashMap<>();
-  private long quotaBytes = Long.MAX_VALUE;
+  private final Map<Integer, ServerUsage> usageByServerId = new HashMap<>();
+  private boolean disksFull;
 
   public Applications(
       CoordinatorSettings settings, LeaderClock clock, StateWriter writer, Membership membership) {
@@ -71,6 +73,9 @@ public final class Applications {
     this.writer = writer;
     this.state = writer.getState();
     this.membership = membership;
+    this.deletions = new Deletions(writer);
+    this.quota = new Quota(settings.applicationQuotaBytes(), state, membership);
+    this.summaryLog = new SummaryLog(application -> describeInDetail(application));
     state.getApplications().forEach(this::trackApplication);
   }
 
@@ -100,8 +105,6 @@ public final class Applications {
 
   public void renewLease(RenewLeaseRequest request) {
     checkClusterId(request.getClusterId());
-    Limits.checkRange(
-        "the deletion count", request.getDeletionsCount(), 0, MAX_DELETIONS_PER_APPLICATION);
     ApplicationActivity application = findOrAdopt(request.getApplicationId());
     if (application == null) {
       throw new RpcException(
@@ -111,11 +114,20 @@ public final class Applications {
               + " has ended, was evicted, or its lease expired");
     }
     application.renewLease(clock.getMillis());
-    request.getDeletionsList().forEach(deletion -> addDeletion(application.getId(), deletion));
+    deletions.add(application.getId(), request.getDeletionsList());
+  }
+
+  /** Returns the part of a lease that concerns the application. */
+  public RenewLeaseResponse.Builder describeLease(long applicationId) {
+    return RenewLeaseResponse.newBuilder()
+        .setRenewIntervalMillis(getRenewIntervalMillis())
+        .setDisksFull(disksFull)
+        .setStoredBytes(Objects.requireNonNull(runningById.get(applicationId)).getStoredBytes())
+        .setQuotaBytes(quota.getBytes());
   }
 
   /** Returns an interval that keeps the renewals of all applications near 500 a second. */
-  public int getRenewIntervalMillis() {
+  private int getRenewIntervalMillis() {
     long maxMillis = Math.min(10_000, settings.leaseTimeout().toMillis() / 4);
     return (int) Math.min(maxMillis, Math.max(1_000, 2L * runningById.size()));
   }
@@ -140,42 +152,50 @@ public final class Applications {
   /** Replaces the usage of one server, and adds what it must delete or refuse to the response. */
   public void recordInventory(
       int serverId, Inventory inventory, HeartbeatResponse.Builder response) {
-    CountedUsage counted = new CountedUsage(inventory.getApplicationsCount());
-    CountedUsage previous = usageByServerId.put(serverId, counted);
-    if (previous != null) {
-      previous.subtract();
-    }
+    getUsage(serverId).update(inventory, this::findOrAdopt);
+    response.addAllDeletions(deletions.findMissed(serverId, inventory));
     long nowMillis = clock.getMillis();
     for (ApplicationUsage usage : inventory.getApplicationsList()) {
       long applicationId = usage.getApplicationId();
-      ApplicationActivity application = findOrAdopt(applicationId);
+      ApplicationActivity application = runningById.get(applicationId);
       if (application == null) {
         response.addEndedApplicationIds(applicationId);
         application = endedById.get(applicationId);
       } else {
-        counted.add(application, usage.getStoredBytes());
         if (usage.getActive()) {
           application.renewLease(nowMillis);
         }
-        if (application.getStoredBytes() > quotaBytes) {
-          response.addOverQuotaApplicationIds(applicationId);
+        if (quota.isExceededBy(application)) {
+          response
+              .addOverQuotaApplicationIds(applicationId)
+              .addQuotaExcesses(
+                  QuotaExcess.newBuilder()
+                      .setApplicationId(applicationId)
+                      .setStoredBytes(application.getStoredBytes())
+                      .setQuotaBytes(quota.getBytes()));
         }
-        addMissedDeletions(usage, response);
       }
       if (application != null && usage.hasWaitTimes()) {
-        application.addWaitTimes(usage.getWaitTimes());
+        application.addWaitTimes(usage.getWaitTimes(), nowMillis);
       }
     }
   }
 
-  /** Updates the quota and ends the applications whose lease has expired. */
+  public void removeServer(int serverId) {
+    getUsage(serverId).markReplaced();
+    usageByServerId.remove(serverId);
+    deletions.removeServer(serverId);
+  }
+
+  /** Updates the quota and the usage, and ends the applications whose lease has expired. */
   public void tick(FleetLoad load) {
-    if (settings.applicationQuotaBytes() > 0) {
-      quotaBytes = settings.applicationQuotaBytes();
-    } else if (load.usableDiskBytes() > 0) {
-      quotaBytes = load.usableDiskBytes() / 2;
-    }
+    disksFull = load.disksFull();
+    quota.update();
+    state.getServers().stream()
+        .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)
+        .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
     long nowMillis = clock.getMillis();
+    summaryLog.logEndedBefore(nowMillis - getInventoryDelayMillis());
     if (membership.isMostOfFleetSilent()) {
       // Servers cannot report activity, and drivers are likely cut off too.
       runningById.values().forEach(application -> application.renewLease(nowMillis));
@@ -186,8 +206,13 @@ public final class Applications {
         .forEach(application -> recordEnd(application, ApplicationState.APPLICATION_STATE_EXPIRED));
   }
 
+  /** Logs the summaries that still wait for the servers' last reports. */
+  public void close() {
+    summaryLog.logEndedBefore(Long.MAX_VALUE);
+  }
+
   public ApplicationStatus getApplication(ApplicationRequest request) {
-    return describeApplication(resolveApplication(request.getApplication()));
+    return describeInDetail(resolveApplication(request.getApplication()));
   }
 
   public ApplicationList listApplications(ListApplicationsRequest request) {
@@ -206,7 +231,26 @@ public final class Applications {
 
   /** Returns the quota, or 0 until the servers have reported their disks. */
   public long getQuotaBytes() {
-    return quotaBytes == Long.MAX_VALUE ? 0 : quotaBytes;
+    return quota.getBytes();
+  }
+
+  public int countOverQuota() {
+    return (int) runningById.values().stream().filter(quota::isExceededBy).count();
+  }
+
+  /** Names an open read whose timeout would expire during a restart of {@code restartMillis}. */
+  public Optional<String> findEndangeredRead(long restartMillis) {
+    long maxAgeMillis = WAIT_REPORT_MILLIS + getInventoryDelayMillis();
+    long oldestMillis = clock.getMillis() - maxAgeMillis;
+    for (ApplicationActivity application : runningById.values()) {
+      long remainingMillis = application.getMinRemainingReadMillis(oldestMillis);
+      if (remainingMillis < restartMillis + WAIT_REPORT_MILLIS) {
+        return Optional.of(
+            "a read of application %d with disk durability has only %s of read.timeout left"
+                .formatted(application.getId(), Display.formatMillis(remainingMillis)));
+      }
+    }
+    return Optional.empty();
   }
 
   public boolean hasDiskDurability() {
@@ -265,57 +309,25 @@ public final class Applications {
   }
 
   private void recordEnd(ApplicationActivity application, ApplicationState endState) {
-    if (endState != ApplicationState.APPLICATION_STATE_ENDED) {
-      LOG.info(
-          "Application {} of user {} is {}",
-          application.getId(),
-          application.getRegistration().getUser(),
-          endState);
-    }
+    deletions.removeApplication(application.getId());
     writer.write(Change.newBuilder().setRemoveApplication(application.getId()));
     runningById.remove(application.getId());
     runningByRequestId.remove(application.getRegistration().getRequestId());
     application.end(endState, clock.getEpochMillis());
+    summaryLog.add(application, clock.getMillis());
     endedById.put(application.getId(), application);
     if (endedById.size() > MAX_ENDED_APPLICATIONS) {
       endedById.remove(endedById.keySet().iterator().next());
     }
   }
 
-  /**
-   * Dropping an old deletion only delays it: a server that missed it waits for the application's
-   * end.
-   */
-  private void addDeletion(long applicationId, ShuffleDeletion deletion) {
-    Map<Integer, ShuffleDeletion> deletions = state.getDeletions(applicationId);
-    ShuffleDeletion existing = deletions.get(deletion.getShuffleId());
-    if (existing != null && existing.getBelowAttemptId() >= deletion.getBelowAttemptId()) {
-      return;
-    }
-    int limit =
-        state.getDeletionCount() < MAX_TOTAL_DELETIONS
-            ? MAX_DELETIONS_PER_APPLICATION
-            : MIN_DELETIONS_PER_APPLICATION;
-    if (existing == null && deletions.size() >= limit) {
-      writer.write(Change.newBuilder().setRemoveDeletion(deletions.values().iterator().next()));
-    }
-    writer.write(
-        Change.newBuilder()
-            .setPutDeletion(
-                ShuffleDeletion.newBuilder()
-                    .setApplicationId(applicationId)
-                    .setShuffleId(deletion.getShuffleId())
-                    .setBelowAttemptId(deletion.getBelowAttemptId())));
+  private ServerUsage getUsage(int serverId) {
+    return usageByServerId.computeIfAbsent(serverId, id -> new ServerUsage());
   }
 
-  private void addMissedDeletions(ApplicationUsage usage, HeartbeatResponse.Builder response) {
-    Map<Integer, ShuffleDeletion> deletions = state.getDeletions(usage.getApplicationId());
-    for (ShuffleUsage shuffle : usage.getShufflesList()) {
-      ShuffleDeletion deletion = deletions.get(shuffle.getShuffleId());
-      if (deletion != null && deletion.getBelowAttemptId() > shuffle.getDeletedBelowAttemptId()) {
-        response.addDeletions(deletion);
-      }
-    }
+  /** Returns how late a server reports at most: an inventory interval and two heartbeats. */
+  private long getInventoryDelayMillis() {
+    return membership.getInventoryIntervalMillis() + 2_000;
   }
 
   /** Matches Faro's id before the engine's, and a running application before an ended one. */
@@ -332,9 +344,8 @@ public final class Applications {
         .orElseThrow(
             () ->
                 Checks.newNotFoundFailure(
-                    "no running or recently ended application has the id '"
-                        + Checks.sanitize(id)
-                        + "'"));
+                    "no running or recently ended application has the id '%s'; the coordinators' logs have a summary of each ended one"
+                        .formatted(Checks.sanitize(id))));
   }
 
   private List<ApplicationActivity> listEndedNewestFirst() {
@@ -346,10 +357,29 @@ public final class Applications {
   private ApplicationStatus describeApplication(ApplicationActivity application) {
     return application
         .toStatus()
-        .setOverQuota(application.getStoredBytes() > quotaBytes)
+        .setOverQuota(quota.isExceededBy(application))
         .setLeaseRemainingMillis(
             application.isRunning() ? getLeaseRemainingMillis(application, clock.getMillis()) : 0)
         .build();
+  }
+
+  private ApplicationStatus describeInDetail(ApplicationActivity application) {
+    WaitTimes waits = application.getWaitTimes();
+    ApplicationStatus.Builder status =
+        describeApplication(application).toBuilder()
+            .setWaitTimes(waits)
+            .setQuotaBytes(quota.getBytes())
+            .setDisksFull(disksFull && application.isRunning());
+    waits
+        .getMillisByServerIdMap()
+        .forEach(
+            (serverId, millis) -> {
+              ServerRecord server = state.findServer(serverId);
+              if (server != null) {
+                status.putWaitMillisByServerName(Membership.getName(server), millis);
+              }
+            });
+    return status.build();
   }
 
   /** Activity on a server is reported up to one inventory interval late. */
@@ -358,29 +388,6 @@ public final class Applications {
         + settings.leaseTimeout().toMillis()
         + membership.getInventoryIntervalMillis()
         - nowMillis;
-  }
-
-  /** What one server's last inventory added to the applications' stored bytes. */
-  private static final class CountedUsage {
-    private final List<ApplicationActivity> applications;
-    private final long[] byteCounts;
-
-    CountedUsage(int capacity) {
-      applications = new ArrayList<>(capacity);
-      byteCounts = new long[capacity];
-    }
-
-    void add(ApplicationActivity application, long byteCount) {
-      byteCounts[applications.size()] = byteCount;
-      applications.add(application);
-      application.addStoredBytes(byteCount);
-    }
-
-    void subtract() {
-      for (int index = 0; index < applications.size(); index++) {
-        applications.get(index).addStoredBytes(-byteCounts[index]);
-      }
-    }
   }
 
   private void checkClusterId(String clusterId) {

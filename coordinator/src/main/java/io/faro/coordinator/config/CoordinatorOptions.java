@@ -85,7 +85,7 @@ public final class CoordinatorOptions {
           Values::parseSize,
           null,
           "Most bytes that one application may store, all copies counted. Defaults to half of"
-              + " the space that the fleet's disks can hold.");
+              + " the space that the fleet's disks can hold, dead servers included.");
 
   public static final List<Option<?>> ALL =
       Stream.concat(

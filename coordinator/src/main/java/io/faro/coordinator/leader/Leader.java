@@ -81,7 +81,7 @@ final class Leader {
     applications = new Applications(settings, clock, writer, membership);
     ServerVerifier verifier =
         new ServerVerifier(loop, clock, membership, prober, () -> scheduleAdvance());
-    locks = new MaintenanceLocks(settings, clock, writer, membership, verifier);
+    locks = new MaintenanceLocks(settings, clock, writer, membership, applications, verifier);
     serverAdministration = new ServerAdministration(state, membership, locks, applications);
     groupAdministration = new GroupAdministration(writer, group);
     upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
@@ -116,6 +116,7 @@ final class Leader {
   }
 
   void close() {
+    applications.close();
     writer.close();
   }
 
@@ -140,7 +141,6 @@ final class Leader {
             upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
-        .setDiskFormat(state.getCluster().getDiskFormat())
         .build();
   }
 
@@ -150,7 +150,8 @@ final class Leader {
     return RegisterApplicationResponse.newBuilder()
         .setApplicationId(applicationId)
         .setToken(keyRing.issue(Principal.ofApplication(applicationId)).encode())
-        .setLease(describeLease(RenewLeaseRequest.getDefaultInstance()))
+        .setLease(
+            describeLease(RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build()))
         .setClusterId(state.getCluster().getClusterId())
         .build();
   }
@@ -183,6 +184,8 @@ final class Leader {
         .setApplicationCount(largest.getTotalCount())
         .addAllLargestApplications(largest.getApplicationsList())
         .setApplicationQuotaBytes(applications.getQuotaBytes())
+        .setOverQuotaApplicationCount(applications.countOverQuota())
+        .setDisksFull(fleetLoad.disksFull())
         .build();
   }
 
@@ -191,12 +194,12 @@ final class Leader {
     if (fleetLoad.serverLoads().size() != state.getCluster().getNextServerId()) {
       fleetLoad = computeFleetLoad();
     }
-    return RenewLeaseResponse.newBuilder()
+    return applications
+        .describeLease(request.getApplicationId())
         .setMemberList(
             membership.mapEncoder.encodeUpdate(
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
         .setServerLoads(fleetLoad.serverLoads())
-        .setRenewIntervalMillis(applications.getRenewIntervalMillis())
         .build();
   }
 

@@ -1,5 +1,6 @@
 package io.faro.coordinator.maintenance;
 
+import io.faro.coordinator.application.Applications;
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.Change;
@@ -43,23 +44,32 @@ public final class MaintenanceLocks {
   private final StateWriter writer;
   private final ClusterState state;
   private final Membership membership;
+  private final Applications applications;
   private final LockAdmission admission;
   private final ServerVerifier verifier;
 
   /** A lock from an earlier leader is absent: its time to live starts with this leader. */
   private final Map<String, Long> renewedMillisById = new HashMap<>();
 
+  private final Map<String, Long> acquiredMillisById = new HashMap<>();
+
+  /** How long the last lock was held. */
+  private long expectedRestartMillis;
+
   public MaintenanceLocks(
       CoordinatorSettings settings,
       LeaderClock clock,
       StateWriter writer,
       Membership membership,
+      Applications applications,
       ServerVerifier verifier) {
     this.settings = settings;
     this.clock = clock;
     this.writer = writer;
     this.state = writer.getState();
     this.membership = membership;
+    this.applications = applications;
+    this.expectedRestartMillis = settings.restartTimeout().toMillis();
     this.admission = new LockAdmission(state, membership);
     this.verifier = verifier;
   }
@@ -116,11 +126,15 @@ public final class MaintenanceLocks {
 
   /** Takes {@code lock} on {@code servers}, or returns what admission waits for. */
   public Optional<String> tryAcquire(LockRecord.Builder lock, List<ServerRecord> servers) {
-    Optional<String> blockingReason = admission.findBlockingReason(servers);
+    Optional<String> blockingReason =
+        admission
+            .findBlockingReason(servers)
+            .or(() -> applications.findEndangeredRead(expectedRestartMillis));
     if (blockingReason.isEmpty()) {
       LOG.info(
           "Lock {} holds {}", lock.getLockId(), servers.stream().map(Membership::getName).toList());
       renewedMillisById.put(lock.getLockId(), clock.getMillis());
+      acquiredMillisById.put(lock.getLockId(), clock.getMillis());
       putLock(lock.setDomain(servers.get(0).getMember().getDomain()).build());
     }
     return blockingReason;
@@ -137,6 +151,10 @@ public final class MaintenanceLocks {
     if (remaining.isEmpty()) {
       writer.write(Change.newBuilder().setRemoveLock(lock.getLockId()));
       renewedMillisById.remove(lock.getLockId());
+      Long acquiredMillis = acquiredMillisById.remove(lock.getLockId());
+      if (acquiredMillis != null) {
+        expectedRestartMillis = clock.getMillis() - acquiredMillis;
+      }
     } else {
       writer.write(
           Change.newBuilder().setPutLock(lock.toBuilder().clearServers().addAllServers(remaining)));

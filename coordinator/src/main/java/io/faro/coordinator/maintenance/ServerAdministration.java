@@ -9,8 +9,6 @@ import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.HeartbeatRequest;
-import io.faro.transport.proto.HeartbeatResponse;
-import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
@@ -57,8 +55,7 @@ public final class ServerAdministration {
     }
     locks.unlockServer(Membership.getId(server));
     membership.removeServer(server);
-    applications.recordInventory(
-        Membership.getId(server), Inventory.getDefaultInstance(), HeartbeatResponse.newBuilder());
+    applications.removeServer(Membership.getId(server));
     return Empty.getDefaultInstance();
   }
 

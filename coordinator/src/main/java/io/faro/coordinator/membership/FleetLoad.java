@@ -3,6 +3,7 @@ package io.faro.coordinator.membership;
 import com.google.protobuf.ByteString;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.DiskReports;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerLoad;
@@ -17,9 +18,9 @@ import java.util.Set;
  *
  * @param serverLoads the value of {@code RenewLeaseResponse.server_loads}
  * @param dirtyFraction the mean over the serving servers
- * @param usableDiskBytes stored plus free bytes; 0 while a server has yet to report its disks
+ * @param disksFull full disks leave fewer than two servers that can store a block
  */
-public record FleetLoad(ByteString serverLoads, double dirtyFraction, long usableDiskBytes) {
+public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean disksFull) {
   private static final int NOT_SERVING = 255;
   private static final int FULL = 254;
 
@@ -43,13 +44,9 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, long usabl
     Arrays.fill(loads, (byte) NOT_SERVING);
     double dirtyFractionSum = 0;
     double maxPushRate = 1;
-    long usableDiskBytes = 0;
-    boolean allReported = true;
     for (ServerRecord server : state.getServers()) {
       ServerActivity activity = membership.getActivity(server);
       ServerLoad load = activity.getHeartbeat().getLoad();
-      usableDiskBytes += server.getDead() ? 0 : getStoredBytes(load) + getFreeBytes(load);
-      allReported &= server.getDead() || activity.hasHeartbeat();
       if (isServing(server, membership)) {
         servingServers.add(server);
         dirtyFractionSum += getDirtyFraction(load);
@@ -78,7 +75,18 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, long usabl
     return new FleetLoad(
         ByteString.copyFrom(loads),
         dirtyFractionSum / Math.max(1, servingServers.size()),
-        allReported ? usableDiskBytes : 0);
+        areDisksFull(state, membership));
+  }
+
+  /** A server that has yet to report its disks counts as having space. */
+  private static boolean areDisksFull(ClusterState state, Membership membership) {
+    List<ServerLoad> loads =
+        state.getServers().stream()
+            .filter(server -> !server.getDead())
+            .map(server -> membership.getActivity(server).getHeartbeat().getLoad())
+            .toList();
+    long fullCount = loads.stream().filter(DiskReports::areFull).count();
+    return fullCount > 0 && loads.size() - fullCount < 2;
   }
 
   public static boolean isServing(ServerRecord server, Membership membership) {

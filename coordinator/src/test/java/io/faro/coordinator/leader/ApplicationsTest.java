@@ -2,22 +2,27 @@ package io.faro.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
-import io.faro.coordinator.application.Applications;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.EndApplicationRequest;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
+import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.ShuffleUsage;
 import io.faro.transport.proto.WaitTimes;
+import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -107,19 +112,45 @@ class ApplicationsTest {
   }
 
   @Test
-  void deletionsAreBoundedAndEndWithTheirApplication() {
-    int limit = Applications.MAX_DELETIONS_PER_APPLICATION;
-    renewLease(
-        applicationId,
-        IntStream.range(0, limit)
-            .mapToObj(id -> newDeletion(id, 1))
-            .toArray(ShuffleDeletion[]::new));
-    renewLease(applicationId, newDeletion(limit, 1));
-    assertThat(readState().getDeletions(applicationId))
-        .hasSize(limit)
-        .containsKey(limit)
-        .doesNotContainKey(0);
+  void massDeletionReachesEveryServerAlsoOneThatRestarts() {
+    FakeServer restartingServer = cluster.servers.get(1);
+    restartingServer.terminate();
+    storeShuffles(server, applicationId, 20_000);
+    storeShuffles(restartingServer, applicationId, 20_000);
+    deleteShuffles(applicationId, 20_000);
+    cluster.runSeconds(5);
+    restartingServer.start();
+    cluster.runSeconds(5);
 
+    assertThat(cluster.servers).allMatch(holder -> countUndeletedShuffles(holder) == 0);
+  }
+
+  @Test
+  void fullDeletionTableForgetsOnlyWhatEveryRunningServerHasApplied() {
+    long otherId = register("second");
+    FakeServer slowServer = cluster.servers.get(1);
+    storeShuffles(slowServer, otherId, 10);
+    storeShuffles(server, applicationId, 1_000);
+    slowServer.silent = true;
+    deleteShuffles(otherId, 200_000);
+    cluster.failOver();
+    assertThatThrownBy(() -> deleteShuffles(applicationId, 1_000))
+        .isInstanceOfSatisfying(
+            RpcException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.ERROR_CODE_UNAVAILABLE));
+
+    slowServer.silent = false;
+    cluster.runSeconds(5);
+    deleteShuffles(applicationId, 1_000);
+    cluster.runSeconds(5);
+    assertThat(cluster.servers).allMatch(holder -> countUndeletedShuffles(holder) == 0);
+    assertThat(readState().getDeletionCount()).isEqualTo(200_000);
+  }
+
+  @Test
+  void deletionsEndWithTheirApplication() {
+    deleteShuffles(applicationId, 100);
+    assertThat(readState().getDeletionCount()).isEqualTo(100);
     cluster.call(
         leader ->
             leader.applications.evictApplication(
@@ -153,6 +184,67 @@ class ApplicationsTest {
     cluster.failOver();
     reportUsage(server, newUsage(applicationId).setStoredBytes(600));
     assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+  }
+
+  @Test
+  void crashAndReturnOfAServerChangeNeitherQuotaNorUsage() {
+    cluster.addServer();
+    cluster.addServer();
+    cluster.servers.forEach(
+        holder -> reportUsage(holder, newUsage(applicationId).setStoredBytes(450)));
+    FakeServer crashedServer = cluster.servers.get(3);
+    crashedServer.crash();
+    cluster.runSeconds(15);
+    cluster
+        .servers
+        .subList(0, 3)
+        .forEach(holder -> reportUsage(holder, newUsage(applicationId).setStoredBytes(600)));
+    assertLease(1_800, 2_000);
+
+    cluster.failOver();
+    cluster.runSeconds(3);
+    assertLease(1_800, 2_000);
+
+    crashedServer.start();
+    cluster.runSeconds(3);
+    assertLease(1_800, 2_000);
+    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+
+    reportUsage(crashedServer);
+    reportUsage(crashedServer, newUsage(applicationId).setStoredBytes(201));
+    assertLease(2_001, 2_000);
+    assertThat(server.lastInventoryResponse.getQuotaExcessesList())
+        .extracting(
+            QuotaExcess::getApplicationId, QuotaExcess::getStoredBytes, QuotaExcess::getQuotaBytes)
+        .containsExactly(tuple(applicationId, 2_001L, 2_000L));
+  }
+
+  @Test
+  void quotaIgnoresAFailedDiskButNotARemovedServer() {
+    server.disk = DiskReport.newBuilder().setState("failed").build();
+    cluster.runSeconds(3);
+    assertLease(0, 1_000);
+
+    cluster.call(
+        leader ->
+            leader.serverAdministration.removeServer(
+                RemoveServerRequest.newBuilder().setServer(server.name).setForce(true).build()));
+    cluster.runSeconds(1);
+    assertLease(0, 500);
+  }
+
+  @Test
+  void leaseAndStatusReportFullDisksOnceTwoCopiesNoLongerFit() {
+    cluster.addServer();
+    DiskReport fullDisk = DiskReport.newBuilder().setState("full").setStoredBytes(1_000).build();
+    server.disk = fullDisk;
+    cluster.runSeconds(2);
+    assertThat(renewLease(applicationId).getDisksFull()).isFalse();
+
+    cluster.servers.get(1).disk = fullDisk;
+    cluster.runSeconds(2);
+    assertThat(renewLease(applicationId).getDisksFull()).isTrue();
+    assertThat(cluster.getStatus().getDisksFull()).isTrue();
   }
 
   @Test
@@ -201,8 +293,36 @@ class ApplicationsTest {
         RegisterApplicationRequest.newBuilder().setRequestId(id).setExternalId(id));
   }
 
-  private void renewLease(long id, ShuffleDeletion... deletions) {
-    cluster.call(
+  private void assertLease(long expectedStoredBytes, long expectedQuotaBytes) {
+    RenewLeaseResponse lease = renewLease(applicationId);
+    assertThat(lease.getStoredBytes()).as("stored bytes").isEqualTo(expectedStoredBytes);
+    assertThat(lease.getQuotaBytes()).as("quota bytes").isEqualTo(expectedQuotaBytes);
+  }
+
+  private static void storeShuffles(FakeServer holder, long id, int shuffleCount) {
+    ApplicationUsage.Builder usage = newUsage(id);
+    IntStream.range(0, shuffleCount)
+        .forEach(shuffleId -> usage.addShuffles(ShuffleUsage.newBuilder().setShuffleId(shuffleId)));
+    holder.inventory = Inventory.newBuilder().addApplications(usage).build();
+    holder.appliesDeletions = true;
+  }
+
+  private static int countUndeletedShuffles(FakeServer holder) {
+    return holder.inventory.getApplications(0).getShufflesCount();
+  }
+
+  private void deleteShuffles(long id, int shuffleCount) {
+    for (int start = 0; start < shuffleCount; start += 10_000) {
+      renewLease(
+          id,
+          IntStream.range(start, Math.min(shuffleCount, start + 10_000))
+              .mapToObj(shuffleId -> newDeletion(shuffleId, 1))
+              .toArray(ShuffleDeletion[]::new));
+    }
+  }
+
+  private RenewLeaseResponse renewLease(long id, ShuffleDeletion... deletions) {
+    return cluster.call(
         leader ->
             leader.renewLease(
                 RenewLeaseRequest.newBuilder()

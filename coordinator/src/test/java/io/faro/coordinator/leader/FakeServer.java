@@ -3,6 +3,7 @@ package io.faro.coordinator.leader;
 import io.faro.coordinator.membership.ServerChannel;
 import io.faro.core.placement.ClusterMap;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.DrainOrder;
 import io.faro.transport.proto.ErrorCode;
@@ -12,11 +13,14 @@ import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.TargetVersionRequest;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** The control behaviour of a server and its supervisor. Tests set the fields to inject faults. */
 final class FakeServer {
@@ -34,6 +38,8 @@ final class FakeServer {
   long dirtyBytes;
   long underReplicatedBytes;
   long lossCount;
+  DiskReport disk = DiskReport.newBuilder().setState("healthy").setFreeBytes(1_000).build();
+  boolean appliesDeletions;
   Inventory inventory = Inventory.getDefaultInstance();
 
   int serverId;
@@ -136,7 +142,7 @@ final class FakeServer {
                 ServerLoad.newBuilder()
                     .setBufferCapacityBytes(100)
                     .setDirtyBytes(dirtyBytes)
-                    .addDisks(DiskReport.newBuilder().setFreeBytes(1_000)));
+                    .addDisks(disk));
     if (lastResponse.getSendInventory()) {
       request.setInventory(inventory);
     }
@@ -168,6 +174,9 @@ final class FakeServer {
     lastResponse = response;
     flushedAhead |= response.getFlushAhead() && drainExitCount == 0;
     clusterMap = ProtoConversions.applyMapUpdate(clusterMap, response.getMemberList());
+    if (appliesDeletions && response.getDeletionsCount() > 0) {
+      removeShuffles(response.getDeletionsList());
+    }
     DrainOrder order = response.getDrainOrder();
     drained = order.getIncarnation() == incarnation && drainFailure.isEmpty();
     if (drained && !order.getAwaitSignal()) {
@@ -176,6 +185,16 @@ final class FakeServer {
       terminate();
       scheduleRestart(order.getTargetVersion());
     }
+  }
+
+  private void removeShuffles(List<ShuffleDeletion> deletions) {
+    Set<Integer> shuffleIds =
+        deletions.stream().map(ShuffleDeletion::getShuffleId).collect(Collectors.toSet());
+    ApplicationUsage.Builder usage = inventory.getApplications(0).toBuilder().clearShuffles();
+    inventory.getApplications(0).getShufflesList().stream()
+        .filter(shuffle -> !shuffleIds.contains(shuffle.getShuffleId()))
+        .forEach(usage::addShuffles);
+    inventory = Inventory.newBuilder().addApplications(usage).build();
   }
 
   /** Starts the version that the coordinator names, or else the one from the drain order. */

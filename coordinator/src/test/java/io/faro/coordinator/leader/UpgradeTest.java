@@ -7,17 +7,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.coordinator.upgrade.UpgradeCommands;
+import io.faro.transport.proto.AcquireLockRequest;
+import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.CoordinatorList;
 import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.WaitTimes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -202,12 +206,10 @@ class UpgradeTest {
 
   @Test
   void onlyFinalizeRaisesTheDiskFormatAndItEndsRollback() {
-    FakeServer server = cluster.servers.get(0);
     runUpgrade(newRequest("2"));
-    assertThat(server.lastResponse.getDiskFormat()).isEqualTo(1);
+    assertThat(cluster.getStatus().getDiskFormat()).isEqualTo(1);
     runCommand(UpgradeCommands::finalizeUpgrade);
-    cluster.runSeconds(2);
-    assertThat(server.lastResponse.getDiskFormat()).isEqualTo(2);
+    assertThat(cluster.getStatus().getDiskFormat()).isEqualTo(2);
     assertThatThrownBy(() -> runCommand(UpgradeCommands::rollBackUpgrade))
         .hasMessageContaining("finalized");
   }
@@ -220,6 +222,28 @@ class UpgradeTest {
     UpgradeStatus status = runUpgrade(newRequest("").setMaxWaves(2));
     assertThat(status.getWaves(1).getStartEpochMillis() - status.getWaves(0).getEndEpochMillis())
         .isBetween(180_000L, 182_000L);
+  }
+
+  @Test
+  void waveWaitsForAnOpenReadThatCannotWaitOutAnotherRestart() {
+    cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(90));
+    long applicationId =
+        cluster.registerApplication(
+            RegisterApplicationRequest.newBuilder().setRequestId("r").setDiskDurability(true));
+    FakeServer reporter = cluster.servers.get(4);
+    runCommand(commands -> commands.startUpgrade(newRequest("").setMaxWaves(2).build()));
+    cluster.runSeconds(80);
+    reporter.inventory = newDelayedReadReport(applicationId, 30_000);
+    cluster.runSeconds(1_000);
+    assertThat(cluster.drainExits).hasSize(1);
+    assertThat(cluster.getStatus().getUpgrade().getWaitingReason())
+        .startsWith("a read of application " + applicationId);
+    AcquireLockRequest reboot = AcquireLockRequest.newBuilder().addServers("s3").build();
+    assertThat(cluster.call(leader -> leader.locks.acquireLock(reboot)).hasLock()).isFalse();
+
+    reporter.inventory = newDelayedReadReport(applicationId, 115_000);
+    cluster.runSeconds(30);
+    assertThat(cluster.drainExits).hasSize(2);
   }
 
   @Test
@@ -244,6 +268,16 @@ class UpgradeTest {
   void targetVersionCannotBeAPath() {
     assertThatThrownBy(() -> runUpgrade(newRequest("../2")))
         .hasMessageContaining("target version '../2' must match");
+  }
+
+  private static Inventory newDelayedReadReport(long applicationId, long remainingMillis) {
+    return Inventory.newBuilder()
+        .addApplications(
+            ApplicationUsage.newBuilder()
+                .setApplicationId(applicationId)
+                .setActive(true)
+                .setWaitTimes(WaitTimes.newBuilder().setMinRemainingReadMillis(remainingMillis)))
+        .build();
   }
 
   private static CoordinatorList removeCoordinator(Leader leader, String address) {

@@ -3,12 +3,14 @@ package io.faro.server.request;
 import io.faro.core.ShuffleKey;
 import io.faro.storage.BlockStore;
 import io.faro.storage.StoredShuffle;
+import io.faro.transport.Display;
 import io.faro.transport.WaitSum;
 import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.ShuffleUsage;
 import io.faro.transport.proto.WaitTimes;
@@ -31,7 +33,7 @@ public final class ApplicationTable {
   private final BlockStore store;
   private final Set<Long> endedIds = new LinkedHashSet<>();
   private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
-  private volatile Set<Long> overQuotaIds = Set.of();
+  private volatile Map<Long, String> quotaErrorsById = Map.of();
 
   public ApplicationTable(BlockStore store) {
     this.store = store;
@@ -52,10 +54,9 @@ public final class ApplicationTable {
   /** As {@link #authorize}, and enforces the quota. Repair is exempt from it. */
   public void authorizeWrite(Call<?, ?> call, long applicationId) {
     authorize(call, applicationId);
-    if (isFromApplication(call) && overQuotaIds.contains(applicationId)) {
-      throw new RpcException(
-          ErrorCode.ERROR_CODE_QUOTA_EXCEEDED,
-          "application " + applicationId + " stores more than its quota");
+    String quotaError = quotaErrorsById.get(applicationId);
+    if (quotaError != null && isFromApplication(call)) {
+      throw new RpcException(ErrorCode.ERROR_CODE_QUOTA_EXCEEDED, quotaError);
     }
   }
 
@@ -91,7 +92,7 @@ public final class ApplicationTable {
 
   /** Applies the coordinator's answer to an inventory. */
   public void applyOrders(HeartbeatResponse response) {
-    overQuotaIds = Set.copyOf(response.getOverQuotaApplicationIdsList());
+    quotaErrorsById = describeQuotaErrors(response);
     for (long applicationId : response.getEndedApplicationIdsList()) {
       markEnded(applicationId);
       store.deleteApplication(applicationId);
@@ -101,6 +102,23 @@ public final class ApplicationTable {
           new ShuffleKey(deletion.getApplicationId(), deletion.getShuffleId()),
           deletion.getBelowAttemptId());
     }
+  }
+
+  private static Map<Long, String> describeQuotaErrors(HeartbeatResponse response) {
+    Map<Long, String> errorsById = new HashMap<>();
+    for (long applicationId : response.getOverQuotaApplicationIdsList()) {
+      errorsById.put(applicationId, "application " + applicationId + " stores more than its quota");
+    }
+    for (QuotaExcess excess : response.getQuotaExcessesList()) {
+      errorsById.put(
+          excess.getApplicationId(),
+          "application %d stores %s, more than its quota of %s (the coordinators' application-quota)"
+              .formatted(
+                  excess.getApplicationId(),
+                  Display.formatBytes(excess.getStoredBytes()),
+                  Display.formatBytes(excess.getQuotaBytes())));
+    }
+    return errorsById;
   }
 
   private synchronized Map<Long, WaitSum> takeActivity() {

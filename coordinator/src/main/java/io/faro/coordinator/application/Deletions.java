@@ -1,0 +1,134 @@
+package io.faro.coordinator.application;
+
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.ApplicationRecord;
+import io.faro.coordinator.proto.Change;
+import io.faro.coordinator.state.Checks;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.core.Limits;
+import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.ShuffleDeletion;
+import io.faro.transport.proto.ShuffleUsage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * The shuffle deletions that servers may still have to apply. The oldest is forgotten when the
+ * table is full, but never before every running server has applied it.
+ */
+final class Deletions {
+  private static final int MAX_DELETIONS = 200_000;
+  private static final int MAX_DELETIONS_PER_RENEWAL = 10_000;
+
+  private record Key(long applicationId, int shuffleId) {}
+
+  private final StateWriter writer;
+  private final ClusterState state;
+
+  /** Oldest first. Sequence numbers start at 1 with each leader. */
+  private final Map<Key, Long> sequencesByKey = new LinkedHashMap<>();
+
+  /** The server's last inventory needed no deletion up to this sequence number. */
+  private final Map<Integer, Long> appliedSequencesByServerId = new HashMap<>();
+
+  private long lastSequence;
+
+  Deletions(StateWriter writer) {
+    this.writer = writer;
+    this.state = writer.getState();
+    for (ApplicationRecord application : state.getApplications()) {
+      long applicationId = application.getApplicationId();
+      for (int shuffleId : state.getDeletions(applicationId).keySet()) {
+        sequencesByKey.put(new Key(applicationId, shuffleId), ++lastSequence);
+      }
+    }
+  }
+
+  /** Records all of {@code deletions}, or none with a failure that the driver retries. */
+  void add(long applicationId, List<ShuffleDeletion> deletions) {
+    Limits.checkRange("the deletion count", deletions.size(), 0, MAX_DELETIONS_PER_RENEWAL);
+    if (deletions.isEmpty()) {
+      return;
+    }
+    forgetOldest(sequencesByKey.size() + deletions.size() - MAX_DELETIONS);
+    for (ShuffleDeletion deletion : deletions) {
+      ShuffleDeletion existing = state.getDeletions(applicationId).get(deletion.getShuffleId());
+      if (existing == null || existing.getBelowAttemptId() < deletion.getBelowAttemptId()) {
+        Key key = new Key(applicationId, deletion.getShuffleId());
+        sequencesByKey.remove(key);
+        sequencesByKey.put(key, ++lastSequence);
+        writer.write(
+            Change.newBuilder()
+                .setPutDeletion(toMessage(key).setBelowAttemptId(deletion.getBelowAttemptId())));
+      }
+    }
+  }
+
+  /** Returns the deletions that {@code inventory} shows its server has not applied. */
+  List<ShuffleDeletion> findMissed(int serverId, Inventory inventory) {
+    List<ShuffleDeletion> missed = new ArrayList<>();
+    long appliedSequence = lastSequence;
+    for (ApplicationUsage usage : inventory.getApplicationsList()) {
+      Map<Integer, ShuffleDeletion> deletions = state.getDeletions(usage.getApplicationId());
+      for (ShuffleUsage shuffle : usage.getShufflesList()) {
+        ShuffleDeletion deletion = deletions.get(shuffle.getShuffleId());
+        if (deletion != null && deletion.getBelowAttemptId() > shuffle.getDeletedBelowAttemptId()) {
+          missed.add(deletion);
+          Key key = new Key(usage.getApplicationId(), shuffle.getShuffleId());
+          appliedSequence =
+              Math.min(appliedSequence, Objects.requireNonNull(sequencesByKey.get(key)) - 1);
+        }
+      }
+    }
+    appliedSequencesByServerId.put(serverId, appliedSequence);
+    return missed;
+  }
+
+  /** Must precede the removal of the application from the state, which removes its deletions. */
+  void removeApplication(long applicationId) {
+    state
+        .getDeletions(applicationId)
+        .keySet()
+        .forEach(shuffleId -> sequencesByKey.remove(new Key(applicationId, shuffleId)));
+  }
+
+  void removeServer(int serverId) {
+    appliedSequencesByServerId.remove(serverId);
+  }
+
+  private void forgetOldest(int deletionCount) {
+    if (deletionCount <= 0) {
+      return;
+    }
+    long appliedSequence =
+        state.getServers().stream()
+            .filter(server -> !server.getDead() && !server.getDrained())
+            .mapToLong(
+                server -> appliedSequencesByServerId.getOrDefault(Membership.getId(server), 0L))
+            .min()
+            .orElse(0);
+    Iterator<Map.Entry<Key, Long>> oldest = sequencesByKey.entrySet().iterator();
+    for (int count = 0; count < deletionCount; count++) {
+      Map.Entry<Key, Long> entry = oldest.next();
+      if (entry.getValue() > appliedSequence) {
+        throw Checks.newUnavailableFailure(
+            "the servers have yet to apply up to " + MAX_DELETIONS + " earlier deletions");
+      }
+      writer.write(Change.newBuilder().setRemoveDeletion(toMessage(entry.getKey())));
+      oldest.remove();
+    }
+  }
+
+  private static ShuffleDeletion.Builder toMessage(Key key) {
+    return ShuffleDeletion.newBuilder()
+        .setApplicationId(key.applicationId())
+        .setShuffleId(key.shuffleId());
+  }
+}

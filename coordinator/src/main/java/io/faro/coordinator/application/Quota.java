@@ -1,0 +1,69 @@
+package io.faro.coordinator.application;
+
+import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.DiskReports;
+import io.faro.transport.proto.DiskReport;
+import java.util.List;
+
+/**
+ * The most bytes that one application may store. The default follows disk sizes in the replicated
+ * state, so that no failure of a server, a disk or the leader lowers it.
+ */
+final class Quota {
+  /** Other users of a file system change its free space, which must not fill the log. */
+  private static final int TOLERANCE_DIVISOR = 32;
+
+  private final long configuredBytes;
+  private final ClusterState state;
+  private final Membership membership;
+  private long quotaBytes;
+
+  Quota(long configuredBytes, ClusterState state, Membership membership) {
+    this.configuredBytes = configuredBytes;
+    this.state = state;
+    this.membership = membership;
+    this.quotaBytes = configuredBytes;
+  }
+
+  /** Returns the quota, or 0 until the servers have reported their disks. */
+  long getBytes() {
+    return quotaBytes;
+  }
+
+  boolean isExceededBy(ApplicationActivity application) {
+    return quotaBytes > 0 && application.getStoredBytes() > quotaBytes;
+  }
+
+  void update() {
+    if (configuredBytes > 0) {
+      return;
+    }
+    long diskBytes = 0;
+    boolean allKnown = true;
+    for (ServerRecord server : List.copyOf(state.getServers())) {
+      long serverBytes = recordDiskBytes(server);
+      diskBytes += serverBytes;
+      allKnown &=
+          serverBytes > 0 || server.getDead() || membership.getActivity(server).hasHeartbeat();
+    }
+    if (allKnown) {
+      quotaBytes = diskBytes / 2;
+    }
+  }
+
+  /** Updates and returns the size of the server's disks. It does not fall while one has failed. */
+  private long recordDiskBytes(ServerRecord server) {
+    List<DiskReport> disks = membership.getActivity(server).getHeartbeat().getLoad().getDisksList();
+    long reportedBytes =
+        disks.stream().mapToLong(disk -> disk.getStoredBytes() + disk.getFreeBytes()).sum();
+    long changeBytes = reportedBytes - server.getDiskBytes();
+    boolean complete = !disks.isEmpty() && disks.stream().noneMatch(DiskReports::hasFailed);
+    if ((complete ? Math.abs(changeBytes) : changeBytes)
+        > server.getDiskBytes() / TOLERANCE_DIVISOR) {
+      return membership.putServer(server.toBuilder().setDiskBytes(reportedBytes)).getDiskBytes();
+    }
+    return server.getDiskBytes();
+  }
+}

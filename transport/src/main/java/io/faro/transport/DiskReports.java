@@ -1,0 +1,26 @@
+package io.faro.transport;
+
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.ServerLoad;
+import java.util.Set;
+
+/** The meaning of {@link DiskReport#getState}. */
+public final class DiskReports {
+  private static final Set<String> FAILED_STATES = Set.of("failed", "hung", "missing");
+
+  private DiskReports() {}
+
+  public static boolean hasFailed(DiskReport disk) {
+    return FAILED_STATES.contains(disk.getState());
+  }
+
+  public static boolean isFull(DiskReport disk) {
+    return disk.getState().equals("full");
+  }
+
+  /** Returns whether a server has a full disk and no healthy one. */
+  public static boolean areFull(ServerLoad load) {
+    return load.getDisksList().stream().anyMatch(DiskReports::isFull)
+        && load.getDisksList().stream().noneMatch(disk -> disk.getState().equals("healthy"));
+  }
+}

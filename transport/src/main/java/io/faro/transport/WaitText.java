@@ -1,0 +1,42 @@
+package io.faro.transport;
+
+import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.WaitTimes;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** The text that commands, logs and the status page show for an application's wait times. */
+public final class WaitText {
+  private static final int LISTED_ENTRY_COUNT = 5;
+
+  private WaitText() {}
+
+  public static long sumMillis(WaitTimes waits) {
+    return waits.getFlowControlMillis()
+        + waits.getWriteRedirectMillis()
+        + waits.getReadUnavailableMillis()
+        + waits.getFetchMillis()
+        + waits.getPushMillis();
+  }
+
+  /** Returns the shuffles with the longest waits, as in {@code shuffle 3 (1.5s)}. */
+  public static String formatShuffles(ApplicationStatus application) {
+    return formatLongest("shuffle ", application.getWaitTimes().getMillisByShuffleIdMap());
+  }
+
+  /** Returns the names of the servers with the longest waits, as in {@code server-2 (1.5s)}. */
+  public static String formatServers(ApplicationStatus application) {
+    return formatLongest("", application.getWaitMillisByServerNameMap());
+  }
+
+  private static <K> String formatLongest(String prefix, Map<K, Long> millisByKey) {
+    if (millisByKey.isEmpty()) {
+      return "none";
+    }
+    return millisByKey.entrySet().stream()
+        .sorted(Map.Entry.<K, Long>comparingByValue().reversed())
+        .limit(LISTED_ENTRY_COUNT)
+        .map(entry -> prefix + entry.getKey() + " (" + Display.formatMillis(entry.getValue()) + ")")
+        .collect(Collectors.joining(", "));
+  }
+}
