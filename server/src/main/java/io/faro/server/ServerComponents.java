@@ -13,16 +13,19 @@ import io.faro.server.push.Forwarder;
 import io.faro.server.repair.LastRepairedMapFile;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;
+import io.faro.storage.DiskStatus;
 import io.faro.storage.ServerIdentity;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.ConnectionPool;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -133,20 +136,22 @@ final class ServerComponents {
 
   /** Announces the phase to every connection if it has changed, and returns whether it has. */
   boolean updatePhase() {
-    if (!handlers.phase.set(computePhase())) {
+    WriteRefusal refusal = computeWriteRefusal();
+    if (!handlers.phase.set(computePhase(refusal), refusal)) {
       return false;
     }
     rpcServer.broadcast(Methods.PHASE_CHANGED, handlers.phase.toNotice());
     if (!handlers.phase.acceptsPushes()) {
       handlers.pushes.revokeCredits();
     }
-    LOG.info("Phase: {}", handlers.phase.get());
+    LOG.info("Phase: {}, {}", handlers.phase.get(), refusal);
     return true;
   }
 
   ServerStatus computeStatus(boolean coordinatorReachable) {
     return new ServerStatus(
         handlers.phase.get(),
+        handlers.phase.getWriteRefusal(),
         coordinatorReachable,
         rpcServer.getSessionCount(),
         rpcServer.getRefusedCredentialCount(),
@@ -179,17 +184,32 @@ final class ServerComponents {
     store.close();
   }
 
-  private ServerPhase computePhase() {
+  private ServerPhase computePhase(WriteRefusal refusal) {
     if (drainState == State.EXITING) {
       return ServerPhase.SERVER_PHASE_RESTARTING;
     }
     if (identity.serverId() == 0) {
       return ServerPhase.SERVER_PHASE_RECOVERING;
     }
+    return refusal == WriteRefusal.WRITE_REFUSAL_NONE
+        ? ServerPhase.SERVER_PHASE_SERVING
+        : ServerPhase.SERVER_PHASE_DRAINING;
+  }
+
+  private WriteRefusal computeWriteRefusal() {
+    if (drainState != State.RUNNING) {
+      return WriteRefusal.WRITE_REFUSAL_DRAINING;
+    }
     Member self = clusterMap.findMember(identity.serverId());
-    boolean decommissioning = self != null && self.status() == Member.Status.DECOMMISSIONING;
-    return drainState != State.RUNNING || decommissioning || handlers.pushes.isOutOfDiskSpace()
-        ? ServerPhase.SERVER_PHASE_DRAINING
-        : ServerPhase.SERVER_PHASE_SERVING;
+    if (self != null && self.status() == Member.Status.DECOMMISSIONING) {
+      return WriteRefusal.WRITE_REFUSAL_DECOMMISSIONING;
+    }
+    List<DiskStatus.State> states = store.listDisks().stream().map(DiskStatus::state).toList();
+    if (states.contains(DiskStatus.State.HEALTHY)) {
+      return WriteRefusal.WRITE_REFUSAL_NONE;
+    }
+    return states.contains(DiskStatus.State.FULL)
+        ? WriteRefusal.WRITE_REFUSAL_DISKS_FULL
+        : WriteRefusal.WRITE_REFUSAL_DISKS_FAILED;
   }
 }

@@ -1,5 +1,6 @@
 package io.faro.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.faro.core.Address;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.ConfigurationException;
@@ -7,6 +8,7 @@ import io.faro.core.config.Option;
 import io.faro.core.config.Values;
 import io.faro.storage.StorageSettings;
 import io.faro.transport.net.TlsOptions;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -140,6 +142,7 @@ public final class ServerOptions {
             configuration.get(LISTEN_ADDRESS),
             configuration.get(COORDINATORS),
             toStorageSettings(configuration));
+    checkMemory(defaults);
     Address advertisedAddress = configuration.find(ADVERTISED_ADDRESS).orElse(null);
     Address address = advertisedAddress == null ? defaults.listenAddress() : advertisedAddress;
     String host = address.host();
@@ -173,6 +176,19 @@ public final class ServerOptions {
       return StorageSettings.of(directories, configuration.get(BUFFER_SIZE));
     } catch (IllegalArgumentException e) {
       throw new ConfigurationException("option 'data-dirs': " + e.getMessage(), e);
+    }
+  }
+
+  /** The buffer is allocated on first use, so the kernel would otherwise kill a loaded server. */
+  private static void checkMemory(ServerSettings settings) {
+    // In a container, this is the limit of its cgroup.
+    long memoryBytes =
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean()).getTotalMemorySize();
+    long bufferBytes = settings.storage().bufferBytes();
+    if (bufferBytes > memoryBytes - settings.readBufferBytes()) {
+      throw new ConfigurationException(
+          "option 'buffer-size': %d MiB, and %d MiB for reads, exceed the %d MiB of memory of this machine or its cgroup"
+              .formatted(bufferBytes >> 20, settings.readBufferBytes() >> 20, memoryBytes >> 20));
     }
   }
 

@@ -12,6 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Local files whose reads and segment writes a test can block or fail. */
 final class ControlledFiles extends ForwardingFileAccess {
+  static final long CAPACITY_BYTES = 10L << 30;
+
+  private volatile long freeBytes = CAPACITY_BYTES;
   private final AtomicLong allowedWriteBytes = new AtomicLong();
   private volatile CompletableFuture<Void> unblocked = CompletableFuture.completedFuture(null);
   private volatile Runnable beforeRead = () -> {};
@@ -45,6 +48,15 @@ final class ControlledFiles extends ForwardingFileAccess {
         () ->
             released.copy().completeOnTimeout(null, delay.toMillis(), TimeUnit.MILLISECONDS).join();
     return () -> released.complete(null);
+  }
+
+  void setFreeBytes(long byteCount) {
+    freeBytes = byteCount;
+  }
+
+  @Override
+  public Space getSpace(Path directory) {
+    return new Space(CAPACITY_BYTES, freeBytes);
   }
 
   void setFailing(boolean failWrites) {

@@ -20,6 +20,7 @@ class ServerOptionsTest {
       delimiter = '|',
       value = {
         "buffer-size | 1m | expected at least 16m",
+        "buffer-size | 900000g | of memory of this machine or its cgroup",
         "listen-address | 0.0.0.0:9400 | set 'advertised-address'",
         "data-dirs | data,./data | distinct data directories",
         "name | two words | expected 1 to 253 letters"

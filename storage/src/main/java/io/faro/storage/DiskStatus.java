@@ -8,7 +8,7 @@ public record DiskStatus(
   /** Only a healthy disk counts toward reservations. */
   public enum State {
     HEALTHY,
-    /** Free space is below the reserve. */
+    /** Its free space is below the reserve, or the disks together have no room for more pushes. */
     FULL,
     /** An operation failed. The disk is read if possible, and is healthy once a probe passes. */
     FAILED,

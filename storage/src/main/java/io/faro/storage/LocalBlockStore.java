@@ -121,9 +121,7 @@ public final class LocalBlockStore implements BlockStore {
           if (!checkpointer.allowsAppends()) {
             return 0L;
           }
-          // A ninth of the disk space is left for indexes and padding.
-          long diskBytes = disks.getAdmissibleBytes() / 9 * 8;
-          long limit = Math.min(context.settings.bufferBytes(), diskBytes);
+          long limit = Math.min(context.settings.bufferBytes(), disks.getBlockCapacityBytes());
           return Math.max(0, limit - buffer.getDirtyBytes() - reservedBytes);
         });
   }
@@ -247,7 +245,7 @@ public final class LocalBlockStore implements BlockStore {
 
   @Override
   public List<DiskStatus> listDisks() {
-    return lock.call(() -> disks.getDisks().stream().map(Disk::getStatus).toList());
+    return lock.call(() -> disks.listStatuses(buffer.getDirtyBytes()));
   }
 
   @Override
@@ -275,7 +273,6 @@ public final class LocalBlockStore implements BlockStore {
                 getAvailableBytes(),
                 catalog.getStoredBytes(),
                 disks.getBytesPerSecond(),
-                disks.getAdmissibleBytes() > 0,
                 context.appendedBlockCount.sum(),
                 context.flushedBytes.sum(),
                 context.relocatedBytes.sum(),
@@ -316,7 +313,7 @@ public final class LocalBlockStore implements BlockStore {
     disks.getDisks().forEach(Disk::tick);
     if (recoveryResult != null) {
       flusher.tick();
-      compactor.tick();
+      compactor.tick(disks.isFull(buffer.getDirtyBytes()));
       checkpointer.tick();
     }
   }

@@ -7,7 +7,6 @@ package io.faro.storage;
  * @param dirtyBytes buffer bytes that are not on disk yet
  * @param availableBytes the largest reservation that would succeed
  * @param diskBytesPerSecond the measured write bandwidth of all writable disks
- * @param writable whether a disk is healthy; if none is, the server should send the split signal
  */
 public record StorageStatistics(
     long bufferCapacityBytes,
@@ -17,7 +16,6 @@ public record StorageStatistics(
     long availableBytes,
     long storedBytes,
     long diskBytesPerSecond,
-    boolean writable,
     long appendedBlockCount,
     long flushedBytes,
     long relocatedBytes,

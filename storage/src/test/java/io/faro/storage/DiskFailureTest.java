@@ -50,7 +50,7 @@ class DiskFailureTest extends StoreFixture {
 
     assertThatThrownBy(() -> store.stop(5).join())
         .hasMessageContaining("no disk can take the flush");
-    assertThat(store.getStatistics().writable()).isFalse();
+    assertThat(store.listDisks()).noneMatch(disk -> disk.state() == State.HEALTHY);
     assertThatThrownBy(() -> store.verifyDisks().join()).hasCauseInstanceOf(StorageException.class);
     assertBlocks(readAll(SHUFFLE), expected);
 

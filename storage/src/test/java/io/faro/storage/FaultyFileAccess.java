@@ -29,6 +29,9 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   final AtomicInteger segmentSyncCount = new AtomicInteger();
   final AtomicInteger blockedCount = new AtomicInteger();
 
+  /** If positive, the size of each directory's file system, which its files then fill. */
+  volatile long capacityBytes;
+
   private record State(Fault fault, CompletableFuture<Void> ended) {}
 
   private final Map<Path, State> states = new ConcurrentHashMap<>();
@@ -65,7 +68,8 @@ final class FaultyFileAccess extends ForwardingFileAccess {
         if (mode == Mode.BULK_WRITE) {
           blockDuring(directory, Fault.FLUSH_BLOCKED);
         }
-        if (check(directory, true) == Fault.FULL) {
+        if (check(directory, true) == Fault.FULL
+            || (capacityBytes > 0 && getSpace(directory).freeBytes() < source.remaining())) {
           throw new IOException("No space left on device");
         }
         super.write(source, position);
@@ -105,6 +109,13 @@ final class FaultyFileAccess extends ForwardingFileAccess {
 
   @Override
   public Space getSpace(Path directory) throws IOException {
+    if (capacityBytes > 0) {
+      long usedBytes =
+          list(directory).stream()
+              .mapToLong(name -> directory.resolve(name).toFile().length())
+              .sum();
+      return new Space(capacityBytes, Math.max(0, capacityBytes - usedBytes));
+    }
     return new Space(1L << 34, check(directory, false) == Fault.FULL ? 0 : 1L << 33);
   }
 

@@ -43,6 +43,7 @@ abstract class StoreFixture {
   BlockStore store;
   long bufferBytes = 1 << 20;
   int runBytes = 64 << 10;
+  long runsPerSegment = 4;
   Duration maxDirtyAge = Duration.ofHours(1);
   Duration checkpointInterval = Duration.ofHours(1);
   Duration diskTimeout = Duration.ofHours(1);
@@ -74,7 +75,7 @@ abstract class StoreFixture {
             bufferBytes,
             256,
             runBytes,
-            4L * runBytes,
+            runsPerSegment * runBytes,
             64 << 10,
             maxDirtyAge,
             Duration.ofSeconds(20),

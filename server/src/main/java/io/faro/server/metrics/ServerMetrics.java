@@ -4,6 +4,7 @@ import io.faro.core.Version;
 import io.faro.storage.DiskStatus;
 import io.faro.transport.Display;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WriteRefusal;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MultiGauge;
@@ -55,6 +56,16 @@ public final class ServerMetrics {
         addGauge("phase", "1 for the current phase", tags, s -> s.phase() == phase ? 1 : 0);
       }
     }
+    for (WriteRefusal refusal : WriteRefusal.values()) {
+      if (refusal != WriteRefusal.UNRECOGNIZED) {
+        String reason = refusal.name().replace("WRITE_REFUSAL_", "").toLowerCase(Locale.ROOT);
+        addGauge(
+            "write_refusal",
+            "1 for the reason why pushes are refused",
+            Tags.of("reason", reason),
+            s -> s.writeRefusal() == refusal ? 1 : 0);
+      }
+    }
     addGauge(
         "coordinator_reachable",
         "1 if the last heartbeat was answered",
@@ -84,6 +95,10 @@ public final class ServerMetrics {
     addDiskGauge("disk_capacity_bytes", "Size of the file system", DiskStatus::capacityBytes);
     addDiskGauge("disk_free_bytes", "Free bytes of the file system", DiskStatus::freeBytes);
     addDiskGauge("disk_stored_bytes", "Bytes of live blocks", DiskStatus::storedBytes);
+    addDiskGauge(
+        "disk_full",
+        "1 if the disk has no room for more blocks",
+        disk -> disk.state() == DiskStatus.State.FULL ? 1 : 0);
     addDiskGauge(
         "disk_healthy",
         "1 if the disk takes writes",

@@ -5,6 +5,7 @@ import io.faro.storage.StorageStatistics;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WriteRefusal;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Map;
  */
 public record ServerStatus(
     ServerPhase phase,
+    WriteRefusal writeRefusal,
     boolean coordinatorReachable,
     int connectionCount,
     long refusedCredentialCount,
@@ -31,6 +33,7 @@ public record ServerStatus(
   public ServerLoad toLoad() {
     ServerLoad.Builder load =
         ServerLoad.newBuilder()
+            .setWriteRefusal(writeRefusal)
             .setBufferCapacityBytes(storage.bufferCapacityBytes())
             .setBufferUsedBytes(storage.bufferUsedBytes())
             .setDirtyBytes(storage.dirtyBytes())

@@ -173,18 +173,6 @@ public final class PushService {
     budget.expireWaiters();
   }
 
-  /** Returns whether disk space, not the buffer, keeps a large push from being admitted. */
-  public boolean isOutOfDiskSpace() {
-    StorageStatistics statistics = store.getStatistics();
-    long capacityBytes = statistics.bufferCapacityBytes();
-    long freeBytes = statistics.availableBytes() + statistics.reservedBytes();
-    long neededBytes =
-        Math.min(Limits.MAX_PUSH_BYTES, capacityBytes / 4)
-            + headroom.getRequiredFreeBytes(statistics.dirtyBytes(), false, 0);
-    return !statistics.writable()
-        || (freeBytes + statistics.dirtyBytes() < capacityBytes && freeBytes < neededBytes);
-  }
-
   public MemoryBudget getBudget() {
     return budget;
   }

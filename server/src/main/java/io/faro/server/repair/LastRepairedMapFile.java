@@ -72,7 +72,9 @@ public final class LastRepairedMapFile {
 
   private List<Path> listPaths() {
     return store.listDisks().stream()
-        .filter(disk -> disk.state() == DiskStatus.State.HEALTHY)
+        .filter(
+            disk ->
+                disk.state() == DiskStatus.State.HEALTHY || disk.state() == DiskStatus.State.FULL)
         .map(disk -> disk.directory().resolve(FILE_NAME))
         .toList();
   }

@@ -3,11 +3,15 @@ package io.faro.server.request;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.RpcException;
 
 /** The phase that request handlers see. Only the control loop changes it. */
 public final class PhaseState {
-  private volatile ServerPhase phase = ServerPhase.SERVER_PHASE_RECOVERING;
+  private record State(ServerPhase phase, WriteRefusal refusal) {}
+
+  private volatile State state =
+      new State(ServerPhase.SERVER_PHASE_RECOVERING, WriteRefusal.WRITE_REFUSAL_NONE);
   private volatile long startMapVersion;
 
   public void setStartMapVersion(long version) {
@@ -15,35 +19,57 @@ public final class PhaseState {
   }
 
   public ServerPhase get() {
-    return phase;
+    return state.phase;
   }
 
-  /** Sets the phase, and returns whether it changed. */
-  public boolean set(ServerPhase newPhase) {
-    boolean changed = phase != newPhase;
-    phase = newPhase;
+  public WriteRefusal getWriteRefusal() {
+    return state.refusal;
+  }
+
+  /** Sets the phase and its reason, and returns whether either changed. */
+  public boolean set(ServerPhase phase, WriteRefusal refusal) {
+    State newState = new State(phase, refusal);
+    boolean changed = !state.equals(newState);
+    state = newState;
     return changed;
   }
 
   public PhaseNotice toNotice() {
-    return PhaseNotice.newBuilder().setPhase(phase).setStartMapVersion(startMapVersion).build();
+    State current = state;
+    return PhaseNotice.newBuilder()
+        .setPhase(current.phase)
+        .setWriteRefusal(current.refusal)
+        .setStartMapVersion(startMapVersion)
+        .build();
   }
 
   public boolean acceptsPushes() {
-    return phase == ServerPhase.SERVER_PHASE_SERVING;
+    return state.phase == ServerPhase.SERVER_PHASE_SERVING;
   }
 
   /** Throws unless the server can say which blocks it holds. */
   public void checkReadable() {
-    if (phase == ServerPhase.SERVER_PHASE_RECOVERING) {
+    if (state.phase == ServerPhase.SERVER_PHASE_RECOVERING) {
       throw newRejection();
     }
   }
 
   /** Returns the error of a push that the phase does not accept. */
   public RpcException newRejection() {
-    return phase == ServerPhase.SERVER_PHASE_RECOVERING
+    State current = state;
+    return current.phase == ServerPhase.SERVER_PHASE_RECOVERING
         ? new RpcException(ErrorCode.ERROR_CODE_RECOVERING, "the server has not registered yet")
-        : new RpcException(ErrorCode.ERROR_CODE_SPLIT, "the server takes no writes");
+        : new RpcException(
+            ErrorCode.ERROR_CODE_SPLIT,
+            "the server takes no writes: " + describeRefusal(current.refusal));
+  }
+
+  private static String describeRefusal(WriteRefusal refusal) {
+    return switch (refusal) {
+      case WRITE_REFUSAL_DISKS_FULL -> "disks full";
+      case WRITE_REFUSAL_DISKS_FAILED -> "no disk is writable";
+      case WRITE_REFUSAL_DECOMMISSIONING -> "decommissioning";
+      default -> "draining";
+    };
   }
 }

@@ -25,7 +25,11 @@ public final class Disk {
 
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final String PROBE_FILE = "probe";
-  private static final long MAX_RESERVE_BYTES = 1 << 30;
+  private static final long LARGE_DISK_RESERVE_BYTES = 1 << 30;
+
+  /** Half of the reserve then holds the live runs of any segment, with its last batch. */
+  private static final int SEGMENTS_PER_RESERVE = 4;
+
   private static final int TICKS_PER_PROBE = 20;
 
   /** A read is stalled after this many maintenance intervals, which is 2 s by default. */
@@ -111,9 +115,19 @@ public final class Disk {
     return attached && !failed && !hung && !draining;
   }
 
-  /** Returns the space for flushes. It includes the reserve. */
-  public long getWritableBytes() {
-    return isWritable() ? space.freeBytes() - writingBytes : 0;
+  /**
+   * Returns the space for a batch. Flushes leave half of the reserve to compaction, which could
+   * otherwise never free space on a full disk, and compaction leaves an eighth to checkpoints.
+   */
+  public long getWritableBytes(WriteKind kind, boolean useWholeReserve) {
+    long keptBytes =
+        useWholeReserve ? 0 : getReserveBytes(space) / (kind == WriteKind.RELOCATION ? 8 : 2);
+    return isWritable() ? Math.max(0, space.freeBytes() - keptBytes) - writingBytes : 0;
+  }
+
+  /** Returns the length from which a segment takes no more batches. */
+  public long getMaxSegmentBytes() {
+    return Math.min(context.settings.segmentBytes(), getReserveBytes(space) / SEGMENTS_PER_RESERVE);
   }
 
   /** Returns the space for reservations. */
@@ -129,9 +143,9 @@ public final class Disk {
     space = new Space(space.capacityBytes(), Math.max(0, space.freeBytes() - byteCount));
   }
 
-  public DiskStatus getStatus() {
+  DiskStatus getStatus(boolean storeFull) {
     return new DiskStatus(
-        directory, getState(), space.capacityBytes(), space.freeBytes(), storedBytes);
+        directory, getState(storeFull), space.capacityBytes(), space.freeBytes(), storedBytes);
   }
 
   /** Detects a hang, refreshes the free space, and probes a failed disk now and then. */
@@ -218,7 +232,7 @@ public final class Disk {
     }
   }
 
-  private State getState() {
+  private State getState(boolean storeFull) {
     if (!attached) {
       return State.MISSING;
     } else if (hung) {
@@ -230,7 +244,7 @@ public final class Disk {
     } else if (failed) {
       return State.FAILED;
     }
-    return getAdmissibleBytes() > 0 ? State.HEALTHY : State.FULL;
+    return getAdmissibleBytes() > 0 && !storeFull ? State.HEALTHY : State.FULL;
   }
 
   private void refreshSpace() throws IOException {
@@ -284,7 +298,9 @@ public final class Disk {
   }
 
   /** The space that reservations leave for compaction, checkpoints and estimation errors. */
-  private static long getReserveBytes(Space space) {
-    return Math.min(MAX_RESERVE_BYTES, space.capacityBytes() / 20);
+  private long getReserveBytes(Space current) {
+    return Math.min(
+        current.capacityBytes() / 20,
+        Math.max(LARGE_DISK_RESERVE_BYTES, SEGMENTS_PER_RESERVE * context.settings.segmentBytes()));
   }
 }

@@ -1,5 +1,7 @@
 package io.faro.storage.disk;
 
+import io.faro.core.Limits;
+import io.faro.storage.DiskStatus;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.StorageException;
 import io.faro.storage.context.StorageFutures;
@@ -65,6 +67,27 @@ public final class DiskSet {
     return byteCount;
   }
 
+  /** Returns the bytes of blocks that still fit. A ninth is left for indexes and padding. */
+  public long getBlockCapacityBytes() {
+    return getAdmissibleBytes() / 9 * 8;
+  }
+
+  /**
+   * Returns whether disk space keeps pushes out once {@code dirtyBytes} are flushed. Flow control
+   * needs room for a large push and its own reserve, which is at most an eighth of the buffer.
+   */
+  public boolean isFull(long dirtyBytes) {
+    long bufferBytes = context.settings.bufferBytes();
+    long capacityBytes = getBlockCapacityBytes();
+    long neededBytes = bufferBytes / 8 + Math.min(Limits.MAX_PUSH_BYTES, bufferBytes / 4);
+    return capacityBytes < bufferBytes && capacityBytes - dirtyBytes < neededBytes;
+  }
+
+  public List<DiskStatus> listStatuses(long dirtyBytes) {
+    boolean full = isFull(dirtyBytes);
+    return disks.stream().map(disk -> disk.getStatus(full)).toList();
+  }
+
   public boolean isAnySuspected() {
     return disks.stream().anyMatch(Disk::isSuspected);
   }
@@ -91,7 +114,7 @@ public final class DiskSet {
 
   public String describe() {
     return disks.stream()
-        .map(disk -> disk.directory + " is " + disk.getStatus().state())
+        .map(disk -> disk.directory + " is " + disk.getStatus(false).state())
         .toList()
         .toString();
   }

@@ -73,9 +73,12 @@ public final class BatchWriter {
   }
 
   /** Returns whether any disk has room for {@code run}, now or after its current batches. */
-  boolean canWrite(Run run) {
+  boolean canWrite(WriteKind kind, Run run, boolean stopping) {
     return disks.getDisks().stream()
-        .anyMatch(disk -> disk.getWritableBytes() + disk.writingBytes >= getMaxRecordBytes(run));
+        .anyMatch(
+            disk ->
+                getWritableBytes(disk, kind, stopping) + disk.writingBytes
+                    >= getMaxRecordBytes(run));
   }
 
   /** Returns the least busy disk that can start a batch of {@code byteCount} bytes, or null. */
@@ -87,7 +90,7 @@ public final class BatchWriter {
         activeCount += active == kind ? 1 : 0;
       }
       if (activeCount < kind.getConcurrency(disk.bandwidth.getBytesPerSecond(), stopping)
-          && disk.getWritableBytes() >= byteCount
+          && getWritableBytes(disk, kind, stopping) >= byteCount
           && (chosen == null || isLessBusy(disk, chosen))) {
         chosen = disk;
       }
@@ -96,10 +99,10 @@ public final class BatchWriter {
   }
 
   /** Returns the size at which a batch takes no more runs: about one second of writing. */
-  long getBatchBytes(Disk disk) {
+  long getBatchBytes(WriteKind kind, Disk disk, boolean stopping) {
     return Math.min(
         Math.min(disk.bandwidth.getBytesPerSecond(), context.settings.runBytes()),
-        disk.getWritableBytes());
+        Math.min(disk.getMaxSegmentBytes(), getWritableBytes(disk, kind, stopping)));
   }
 
   /**
@@ -152,6 +155,11 @@ public final class BatchWriter {
         });
   }
 
+  /** A planned stop takes the space for a disk's checkpoint only if every disk is full. */
+  private long getWritableBytes(Disk disk, WriteKind kind, boolean stopping) {
+    return disk.getWritableBytes(kind, stopping && disks.getAdmissibleBytes() == 0);
+  }
+
   private void finishBatch(Batch batch, long byteCount, @Nullable Written written) {
     Segment segment = batch.segment;
     Disk disk = segment.getDisk();
@@ -165,7 +173,7 @@ public final class BatchWriter {
     }
     disk.consumeSpace(writtenBytes);
     segment.setLength(written.endOffset);
-    if (segment.getLength() < context.settings.segmentBytes()) {
+    if (segment.getLength() < disk.getMaxSegmentBytes()) {
       segments.markAppendable(segment);
     }
     for (int index = 0; index < batch.runs.size(); index++) {

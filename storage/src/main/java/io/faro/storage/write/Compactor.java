@@ -1,5 +1,7 @@
 package io.faro.storage.write;
 
+import static io.faro.storage.file.FileAccess.ALIGNMENT;
+
 import io.faro.storage.StorageSettings;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.Segment;
@@ -9,13 +11,19 @@ import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.disk.WriteKind;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reclaims disk space: deletes segments without live runs, and moves the live runs out of segments
- * that are mostly dead or on a draining, failed or hung disk. Call it with the store lock held.
+ * that are mostly dead, partly dead on a disk that is short of space, or on a draining, failed or
+ * hung disk. Call it with the store lock held.
  */
 public final class Compactor {
+  /** A disk that is short of space copies at most this many live bytes to free one dead byte. */
+  private static final int MAX_COPIED_BYTES_PER_FREED_BYTE = 15;
+
   private final StoreContext context;
   private final DiskSet disks;
   private final SegmentTable segments;
@@ -24,6 +32,8 @@ public final class Compactor {
 
   /** One batch at a time leaves most of the bandwidth to flushes and reads. */
   private boolean relocating;
+
+  private boolean storeFull;
 
   public Compactor(
       StoreContext context,
@@ -38,17 +48,16 @@ public final class Compactor {
     this.checkpointer = checkpointer;
   }
 
-  public void tick() {
+  /** {@code storeFull} is whether pushes are refused for lack of disk space. */
+  public void tick(boolean storeFull) {
+    this.storeFull = storeFull;
     // The checkpoint of a planned stop is whole only while its segments exist.
     if (checkpointer.isStopped()) {
       return;
     }
     for (Disk disk : disks.getDisks()) {
       for (Segment segment : List.copyOf(segments.getSegments(disk))) {
-        if (segment.getRuns().isEmpty()
-            && !segment.isReferenced()
-            && !disk.isFailed()
-            && !disk.isHung()) {
+        if (isDeletable(segment)) {
           deleteSegment(segment);
         } else if (isMostlyDead(segment)) {
           // New runs would keep it from becoming empty.
@@ -65,6 +74,14 @@ public final class Compactor {
     disks.getDisks().stream()
         .flatMap(disk -> segments.getSegments(disk).stream())
         .forEach(segment -> segment.setMostlyDeadTickCount(0));
+  }
+
+  private static boolean isDeletable(Segment segment) {
+    Disk disk = segment.getDisk();
+    return segment.getRuns().isEmpty()
+        && !segment.isReferenced()
+        && !disk.isFailed()
+        && !disk.isHung();
   }
 
   private void deleteSegment(Segment segment) {
@@ -95,6 +112,43 @@ public final class Compactor {
         }
       }
     }
+    for (Disk disk : disks.getDisks()) {
+      Segment segment = isShortOfSpace(disk) ? findEmptiestSegment(disk) : null;
+      if (segment != null && relocateRuns(segment)) {
+        return;
+      }
+    }
+  }
+
+  private boolean isShortOfSpace(Disk disk) {
+    long deadBytes = segments.getSegments(disk).stream().mapToLong(Segment::getDeadBytes).sum();
+    return disk.isWritable() && (storeFull || deadBytes > disk.getAdmissibleBytes());
+  }
+
+  /** Returns the segment with the largest dead fraction that is worth compacting, or null. */
+  private @Nullable Segment findEmptiestSegment(Disk disk) {
+    return segments.getSegments(disk).stream()
+        // The copy has padding and a commit record of its own.
+        .filter(
+            segment ->
+                (segment.getDeadBytes() - 2L * ALIGNMENT) * MAX_COPIED_BYTES_PER_FREED_BYTE
+                    >= segment.getLiveBytes())
+        .filter(segment -> segment.getLiveBytes() > 0 && canEmpty(segment))
+        .max(
+            Comparator.comparingDouble(
+                segment -> (double) segment.getDeadBytes() / segment.getLiveBytes()))
+        .orElse(null);
+  }
+
+  /** A segment frees its space only once it is empty, so a partial copy would only cost space. */
+  private boolean canEmpty(Segment segment) {
+    long writableBytes =
+        disks.getDisks().stream()
+            .mapToLong(
+                disk -> disk.getWritableBytes(WriteKind.RELOCATION, /* useWholeReserve= */ false))
+            .sum();
+    return segment.getLiveBytes() <= writableBytes
+        && segment.getRuns().stream().noneMatch(Run::isUnreadable);
   }
 
   private boolean needsRelocation(Segment segment) {
@@ -102,7 +156,9 @@ public final class Compactor {
     return disk.draining
         || disk.isHung()
         || disk.isFailed()
-        || (isMostlyDead(segment) && (disk.isMoreThanHalfFull() || isCompactionDue(segment)));
+        || (isMostlyDead(segment)
+            && (disk.isMoreThanHalfFull() || isCompactionDue(segment))
+            && canEmpty(segment));
   }
 
   private boolean isMostlyDead(Segment segment) {
@@ -135,7 +191,8 @@ public final class Compactor {
         if (target == null) {
           return false;
         }
-      } else if (byteCount > writer.getBatchBytes(target)) {
+      } else if (byteCount
+          > writer.getBatchBytes(WriteKind.RELOCATION, target, /* stopping= */ false)) {
         break;
       }
       runs.add(run);

@@ -181,7 +181,7 @@ public final class Flusher {
     Run first = queue.iterator().next();
     Disk disk = writer.chooseDisk(kind, BatchWriter.getMaxRecordBytes(first), stopping);
     if (disk == null) {
-      if (!writer.canWrite(first)) {
+      if (!writer.canWrite(kind, first, stopping)) {
         StorageException failure =
             new StorageException("no disk can take the flush: " + disks.describe());
         queue.forEach(run -> notifyWaiters(run, failure));
@@ -190,7 +190,7 @@ public final class Flusher {
     }
     ShuffleKey owner = getOwner(kind, first);
     List<Run> runs = new ArrayList<>();
-    long remainingBytes = Math.max(1, writer.getBatchBytes(disk));
+    long remainingBytes = Math.max(1, writer.getBatchBytes(kind, disk, stopping));
     for (Iterator<Run> iterator = queue.iterator(); iterator.hasNext() && remainingBytes > 0; ) {
       Run run = iterator.next();
       long recordBytes = BatchWriter.getMaxRecordBytes(run);
@@ -211,7 +211,7 @@ public final class Flusher {
         runs,
         written -> {
           writingBytes -= byteCount;
-          pausedUntilTick |= !written && disk.getWritableBytes() > 0;
+          pausedUntilTick |= !written && disk.getWritableBytes(kind, false) > 0;
           finishBatch(runs, written, queue);
         });
     return true;
