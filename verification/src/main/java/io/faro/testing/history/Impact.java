@@ -21,6 +21,9 @@ public enum Impact {
   ONE_COPY_ERASED,
   /** As {@link #ONE_COPY_ERASED}, but a reader may find the damage only when it fetches a block. */
   ONE_COPY_CORRUPTED,
+  /** As {@link #ONE_COPY_ERASED}, during an {@link #OUTAGE}. */
+  ONE_COPY_ERASED_IN_OUTAGE,
+
   /** Any shuffle that existed may be lost. */
   ALL_COPIES_ERASED,
   /** As {@link #ALL_COPIES_ERASED}, but a reader may find the damage only when it fetches. */
@@ -29,7 +32,7 @@ public enum Impact {
   public boolean allowsLoss(Durability durability) {
     return switch (this) {
       case MASKED, OUTAGE, LONG_OUTAGE -> false;
-      case ONE_COPY_ERASED, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
+      case ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
     };
   }

@@ -1,4 +1,14 @@
 package io.faro.testing.simulation;
+import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.LocateResponse;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.net.Network;
+import io.faro.transport.Methods;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.ShuffleKey;
+import com.google.protobuf.ByteString;
 
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
@@ -44,24 +54,26 @@ final class SimulatedCluster {
   final boolean overloaded;
 
   private final List<SimulatedServer> servers = new ArrayList<>();
-  private final CoordinatorClient adminClient;
+  private final Topology topology;
+ private final CoordinatorClient adminClient;
+ private final RpcClient serverClient;
 
-  SimulatedCluster(Scheduler scheduler, int serverCount) {
+  SimulatedCluster(Scheduler scheduler, Topology topology) {
     this.scheduler = scheduler;
+    this.topology = topology;
     this.random = scheduler.getRandom();
     this.overloaded = random.nextInt(4) == 0;
     this.network = new SimulatedNetwork(scheduler);
     this.keyRing = KeyRing.generate(random);
     this.coordinators = new SimulatedCoordinators(scheduler, network, keyRing);
     SimulatedProcess operator = new SimulatedProcess(scheduler, "operator");
-    this.adminClient =
-        new CoordinatorClient(
-            new RpcClient(
-                operator, network.attach(operator), () -> keyRing.issue(Principal.of(Role.ADMIN))),
+    Network operatorHost = network.attach(operator);
+    this.serverClient = new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
+    this.adminClient = new CoordinatorClient( new RpcClient( operator, operatorHost, () -> keyRing.issue(Principal.of(Role.ADMIN))),
             operator.newEventLoop("admin"),
             SimulatedCoordinators.ADDRESSES,
             Notification.Listener.NONE);
-    for (int index = 0; index < serverCount; index++) {
+    for (int index = 0; index < topology.serverCount(); index++) {
       addServer();
     }
   }
@@ -71,8 +83,45 @@ final class SimulatedCluster {
     return servers.stream().filter(server -> !server.isRemoved()).toList();
   }
 
-  void addServer() {
-    servers.add(new SimulatedServer(scheduler, network, keyRing, drawSettings(servers.size())));
+  SimulatedServer getServer(String name) {
+    return servers.stream().filter(server -> server.getName().equals(name)).findAny().orElseThrow();
+  }
+
+  SimulatedServer addServer() {
+    return addServer(topology.getRack(servers.size()));
+  }
+
+  SimulatedServer addServer(String rack) {
+    SimulatedServer server = new SimulatedServer(scheduler, network, keyRing, drawSettings(servers.size(), rack));
+    servers.add(server);
+    return server;
+  }
+
+  /** Sends SIGTERM, and waits for the exit. */
+  void stopServer(SimulatedServer server) {
+    SimulatedProcess process = server.getProcess();
+    server.requestStop();
+    waitUntil("the exit of " + server.getName(), () -> !process.isAlive());
+  }
+
+  /** Returns the pages of the index that {@code server} has of a shuffle. */
+  List<BlockIndex> listBlocks(SimulatedServer server, ShuffleKey shuffle, int partitionCount) {
+    LocateRequest.Builder request =
+        LocateRequest.newBuilder()
+            .setApplicationId(shuffle.applicationId())
+            .setShuffleId(shuffle.shuffleId())
+            .addPartitionRanges(0)
+            .addPartitionRanges(partitionCount)
+            .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()));
+    RpcConnection connection = await("a connection", serverClient.connect(server.getAddress(), Notification.Listener.NONE));
+    List<BlockIndex> pages = new ArrayList<>();
+    do {
+      LocateResponse response = await("an index page", connection.call(Methods.LOCATE, request.build(), WAIT_LIMIT));
+      pages.add(BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()));
+      request.setCursor(response.getNextCursor());
+    } while (request.getCursor() != 0);
+    connection.close();
+    return pages;
   }
 
   <T> T draw(List<T> values) {
@@ -116,34 +165,34 @@ final class SimulatedCluster {
     }
   }
 
-  /** Waits until the status shows, on two polls in a row, every server serving and repaired. */
+/** Waits until the status shows every server serving and repaired. */
   void waitUntilHealthy() {
-    pollUntilClear(
-        () -> {
-          String problem = findHealthProblem();
-          if (!problem.isEmpty()) {
-            return problem;
-          }
-          scheduler.runFor(POLL_INTERVAL.multipliedBy(2));
-          return findHealthProblem();
-        });
+    pollUntilClear(() -> findHealthProblem(listServerStatuses()));
   }
 
-  private String findHealthProblem() {
-    ClusterStatus status = call(AdminMethods.GET_STATUS, Empty.getDefaultInstance());
-    if (status.getServersCount() != getServers().size()
-        || !getServers().stream().allMatch(SimulatedServer::isRunning)) {
-      return "a server is not running or not registered";
+  List<ServerStatus> listServerStatuses() {
+    return call(AdminMethods.GET_STATUS, Empty.getDefaultInstance()).getServersList();
+  }
+
+  String findHealthProblem(List<ServerStatus> statuses) {
+    if (statuses.size() != getServers().size()) {
+      return "a server is not registered";
     }
-    return status.getServersList().stream()
-        .filter(server -> !ServerHealth.isHealthy(server))
+    return statuses.stream()
+        .filter(status -> !isHealthy(status))
         .findFirst()
-        .map(server -> "a server has the status " + server)
+        .map(status -> "a server has the status " + status)
         .orElse("");
   }
 
+  /** Returns whether {@code status} is of the running process, which serves and is repaired. */
+  boolean isHealthy(ServerStatus status) {
+    SimulatedServer server = getServer(status.getName());
+    return server.isRunning() && server.getIncarnation() == status.getIncarnation() && ServerHealth.isHealthy(status);
+  }
+
   /** Returns settings small enough that kilobytes of data flush, compact, split and congest. */
-  private ServerSettings drawSettings(int index) {
+  private ServerSettings drawSettings(int index, String rack) {
     String name = "server" + index;
     int runBytes = draw(List.of(4 << 10, 16 << 10, 64 << 10));
     StorageSettings storage =
@@ -160,9 +209,7 @@ final class SimulatedCluster {
             Duration.ofSeconds(20),
             Duration.ofMillis(500));
     return new ServerSettings(
-        name,
-        "",
-        "1",
+        name, rack, "1",
         new Address(name, 1),
         null,
         "",

@@ -1,4 +1,5 @@
 package io.faro.testing.simulation;
+import java.util.stream.Stream;
 
 import io.faro.testing.history.Impact;
 import io.faro.testing.support.Scheduler;
@@ -29,15 +30,23 @@ final class SimulatedFaults {
 
   private final SimulatedCluster cluster;
   private final Scheduler scheduler;
+  private final SimulatedLoad load;
   private final SimulatedUpgrade upgrade;
+  private final MembershipFaults membershipFaults;
 
-  SimulatedFaults(SimulatedCluster cluster) {
+  SimulatedFaults(SimulatedCluster cluster, SimulatedLoad load, RepairMonitor monitor) {
     this.cluster = cluster;
     this.scheduler = cluster.scheduler;
-    this.upgrade = new SimulatedUpgrade(cluster);
+    this.load = load;
+ this.upgrade = new SimulatedUpgrade(cluster);
+ this.membershipFaults = new MembershipFaults(cluster, monitor, upgrade);
   }
 
   List<Kind> listKinds() {
+    return Stream.concat(listOwnKinds().stream(), membershipFaults.listKinds().stream()).toList();
+  }
+
+  private List<Kind> listOwnKinds() {
     return List.of(
         new Kind("kill", Impact.MASKED, this::killServer),
         new Kind("power-loss", Impact.MASKED, this::losePower),
@@ -56,7 +65,7 @@ final class SimulatedFaults {
         new Kind("erase-all", Impact.ALL_COPIES_ERASED, server -> eraseAll()),
         new Kind("coordinator-outage", Impact.MASKED, this::stopCoordinators),
         new Kind("maintenance", Impact.MASKED, this::runMaintenance),
-        new Kind("decommission", Impact.MASKED, this::decommissionServer),
+        new Kind("mass-deletion", Impact.MASKED, server -> load.deleteManyShuffles()),
         new Kind("upgrade", Impact.MASKED, server -> upgrade.run(MAX_RESTART_SECONDS, null)),
         new Kind("crash-in-upgrade", Impact.OUTAGE, server -> upgrade.run(20, server)));
   }
@@ -117,23 +126,20 @@ final class SimulatedFaults {
   }
 
   private void eraseDisks(SimulatedServer server) {
-    server.runAfterNextExit(server.getDisks()::erase);
-    killServer(server);
+    server.erase(cluster.drawDuration(MAX_RESTART_SECONDS));
   }
 
   /** Restores the disks of an earlier incarnation's crash or planned stop. */
   private void rollBackDisks(SimulatedServer server) {
     server.setRestartDelay(Duration.ofSeconds(1));
     if (cluster.random.nextBoolean()) {
-      server.requestStop();
-      waitForExit(server);
+      cluster.stopServer(server);
     }
     Runnable restore = server.getDisks().takeSnapshot();
     scheduler.runFor(Duration.ofSeconds(2).plus(cluster.drawDuration(30)));
     server.runAfterNextExit(restore);
     if (cluster.random.nextBoolean()) {
-      server.requestStop();
-      waitForExit(server);
+      cluster.stopServer(server);
     } else {
       killServer(server);
     }
@@ -144,8 +150,7 @@ final class SimulatedFaults {
     String suffix = cluster.draw(List.of("", ".segment", ".segment"));
     int count = 1 + cluster.random.nextInt(60);
     server.runAfterNextExit(() -> server.getDisks().flipBits(count, suffix));
-    server.requestStop();
-    waitForExit(server);
+    cluster.stopServer(server);
   }
 
   /** Breaks one disk for a while. The operator then mends it and restarts the server. */
@@ -155,8 +160,7 @@ final class SimulatedFaults {
     scheduler.runFor(cluster.drawDuration(60));
     server.getDisks().setCondition(directory, Condition.HEALTHY);
     server.setRestartDelay(Duration.ofSeconds(1));
-    server.requestStop();
-    waitForExit(server);
+    cluster.stopServer(server);
   }
 
   /** Sends SIGTERM to some or all servers. Each machine loses power right after its exit. */
@@ -182,8 +186,7 @@ final class SimulatedFaults {
     cluster.coordinators.killAll();
     scheduler.runFor(cluster.drawDuration(30));
     server.setRestartDelay(cluster.drawDuration(30));
-    server.requestStop();
-    waitForExit(server);
+    cluster.stopServer(server);
     scheduler.runFor(cluster.drawDuration(60));
     cluster.coordinators.electLeader();
   }
@@ -198,8 +201,7 @@ final class SimulatedFaults {
     if (cluster.random.nextBoolean()) {
       server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS));
       server.runAfterNextExit(server.getDisks()::losePower);
-      server.requestStop();
-      waitForExit(server);
+      cluster.stopServer(server);
     }
     ReleaseLockRequest release =
         ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
@@ -207,25 +209,4 @@ final class SimulatedFaults {
         () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
   }
 
-  /** Adds a server, and then decommissions and removes {@code server}. */
-  private void decommissionServer(SimulatedServer server) {
-    cluster.addServer();
-    cluster.waitUntilHealthy();
-    DecommissionServerRequest request =
-        DecommissionServerRequest.newBuilder().setServer(server.getName()).build();
-    cluster.pollUntilClear(
-        () ->
-            cluster.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned()
-                ? ""
-                : server.getName() + " is not decommissioned");
-    cluster.call(
-        AdminMethods.REMOVE_SERVER,
-        RemoveServerRequest.newBuilder().setServer(server.getName()).build());
-    cluster.waitUntil("the removed server's exit", server::isRemoved);
-  }
-
-  private void waitForExit(SimulatedServer server) {
-    SimulatedProcess process = server.getProcess();
-    cluster.waitUntil("the exit of " + server.getName(), () -> !process.isAlive());
-  }
 }

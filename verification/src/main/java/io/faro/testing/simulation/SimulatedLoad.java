@@ -1,4 +1,13 @@
 package io.faro.testing.simulation;
+import io.faro.client.ShuffleHandle;
+import io.faro.client.MapWriter;
+import io.faro.client.FaroClient;
+import io.faro.core.runtime.Futures;
+import io.faro.core.ShuffleKey;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
@@ -37,15 +46,24 @@ final class SimulatedLoad {
    */
   private static final int SERVERS_PER_JOB_THREAD = 7;
 
+  /** More than one lease renewal carries, and than the coordinators once kept. */
+  private static final int MASS_DELETION_COUNT = 12_000;
+
+  private static final int STORED_MASS_DELETION_COUNT = 8;
+
+  private record RunningShuffle(String jobName, ShuffleKey key, ShuffleSpec spec) {}
+
   private final SimulatedCluster cluster;
   private final RandomGenerator random;
   private final List<JobContext> contexts;
   private final List<SimulatedNetwork.Host> executorHosts = new ArrayList<>();
   private final List<Application> applications = new ArrayList<>();
   private final List<Durability> durabilities;
-  private final Set<RecordedJob> runningJobs = new LinkedHashSet<>();
+  private final Map<RecordedJob, RunningShuffle> runningJobs = new LinkedHashMap<>();
+ private final Map<String, List<Long>> committedAttemptIdsByJob = new HashMap<>();
   private final EventLoop.Timer arrivalTimer;
   private int jobCount;
+ private int nextShuffleId;
   private long nextAttemptId;
 
   SimulatedLoad(SimulatedCluster cluster, List<Durability> durabilities, Consumer<Event> history) {
@@ -62,7 +80,7 @@ final class SimulatedLoad {
     this.contexts =
         IntStream.range(0, jobThreadCount)
             .mapToObj(
-                index -> new JobContext(driver, driver.newEventLoop("jobs"), clients, history))
+                index -> new JobContext(driver, driver.newEventLoop("jobs"), clients, event -> { recordCommit(event); history.accept(event); }))
             .toList();
     for (Durability durability : durabilities) {
       applications.add(
@@ -87,8 +105,48 @@ final class SimulatedLoad {
   /** Stops the arrivals, and waits until every job has read and deleted its data. */
   void finishJobs() {
     arrivalTimer.cancel();
-    runningJobs.forEach(RecordedJob::expedite);
+    runningJobs.keySet().forEach(RecordedJob::expedite);
     cluster.waitUntil("the end of the jobs", runningJobs::isEmpty);
+  }
+
+  /** Returns the replicated shuffles of the running jobs. */
+  List<CopyCheck.Shuffle> listReplicatedShuffles() {
+    List<CopyCheck.Shuffle> shuffles = new ArrayList<>();
+    runningJobs.forEach(
+        (job, shuffle) -> {
+          List<Long> attemptIds = committedAttemptIdsByJob.get(shuffle.jobName);
+          if (attemptIds != null && shuffle.spec.durability() == Durability.REPLICATED) {
+            shuffles.add(new CopyCheck.Shuffle(shuffle.key, shuffle.spec.partitionCount(), List.copyOf(attemptIds), () -> runningJobs.containsKey(job)));
+          }
+        });
+    return shuffles;
+  }
+
+  /** Deletes thousands of shuffles at once, and waits until those with blocks are on no server. */
+  void deleteManyShuffles() {
+    Application application = applications.get(0);
+    FaroClient client = contexts.get(0).clients().get(0).client();
+    int firstShuffleId = nextShuffleId;
+    nextShuffleId += MASS_DELETION_COUNT;
+    List<ShuffleKey> storedShuffles = new ArrayList<>();
+    for (int index = 0; index < STORED_MASS_DELETION_COUNT; index++) {
+      int shuffleId = firstShuffleId + index * MASS_DELETION_COUNT / STORED_MASS_DELETION_COUNT;
+      ShuffleHandle handle = application.registerShuffle(new ShuffleSpec(shuffleId, 1, 0, durabilities.get(0)));
+      MapWriter writer = client.newWriter(handle, 0);
+      writer.write(0, ByteBuffer.allocate(100));
+      cluster.await("a commit", writer.commit());
+      storedShuffles.add(handle.getKey());
+    }
+    cluster.await(
+        "the deletions",
+        Futures.allOf(IntStream.range(firstShuffleId, firstShuffleId + MASS_DELETION_COUNT).mapToObj(shuffleId -> application.deleteShuffle(shuffleId, 1)).toList()));
+    for (ShuffleKey shuffle : storedShuffles) {
+      for (SimulatedServer server : cluster.getServers()) {
+        cluster.pollUntilClear(
+            Duration.ofMinutes(1),
+            () -> cluster.listBlocks(server, shuffle, 1).get(0).size() == 0 ? "" : server.getName() + " keeps the deleted " + shuffle);
+      }
+    }
   }
 
   void endApplications() {
@@ -136,12 +194,20 @@ final class SimulatedLoad {
     int applicationIndex = random.nextInt(applications.size());
     ShuffleSpec shuffle =
         new ShuffleSpec(
-            jobCount, partitionCount, 1L << random.nextInt(40), durabilities.get(applicationIndex));
+            nextShuffleId++, partitionCount, 1L << random.nextInt(40), durabilities.get(applicationIndex));
     JobContext context = contexts.get(jobCount % contexts.size());
-    RecordedJob job = new RecordedJob(context, "job" + jobCount++, spec, shuffle, nextAttemptId);
+    String name = "job" + jobCount++;
+ RecordedJob job = new RecordedJob(context, name, spec, shuffle, nextAttemptId);
     nextAttemptId += job.getAttemptIdCount();
-    runningJobs.add(job);
-    job.run(applications.get(applicationIndex)).thenRun(() -> runningJobs.remove(job));
+    Application application = applications.get(applicationIndex);
+    runningJobs.put(job, new RunningShuffle(name, new ShuffleKey(application.getApplicationId(), shuffle.shuffleId()), shuffle));
+    job.run(application).thenRun(() -> runningJobs.remove(job));
+  }
+
+  private void recordCommit(Event event) {
+    if (event instanceof Event.Commit commit) {
+      committedAttemptIdsByJob.computeIfAbsent(commit.job(), job -> new ArrayList<>()).add(commit.attemptId());
+    }
   }
 
   private long drawMillis(int maxSeconds) {

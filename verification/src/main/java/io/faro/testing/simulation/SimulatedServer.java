@@ -1,4 +1,5 @@
 package io.faro.testing.simulation;
+import io.faro.core.Address;
 
 import io.faro.server.ServerSettings;
 import io.faro.server.ShuffleServer;
@@ -33,6 +34,9 @@ final class SimulatedServer {
   private long crashStep = -1;
   private int plannedStopCount;
   private boolean removed;
+  private boolean addressChangePending;
+  private boolean restartsSuspended;
+  private boolean restartDue;
 
   SimulatedServer(
       Scheduler scheduler, SimulatedNetwork network, KeyRing keyRing, ServerSettings settings) {
@@ -46,6 +50,19 @@ final class SimulatedServer {
 
   String getName() {
     return settings.name();
+  }
+
+  String getRack() {
+    return settings.rack();
+  }
+
+  Address getAddress() {
+    return settings.listenAddress();
+  }
+
+  /** Returns the incarnation of the running server. */
+  long getIncarnation() {
+    return server.join().getIncarnation();
   }
 
   String getVersion() {
@@ -78,7 +95,7 @@ final class SimulatedServer {
   }
 
   boolean isRunning() {
-    return process.isAlive() && server.isDone();
+    return process.isAlive() && server.isDone() && !server.isCompletedExceptionally();
   }
 
   void setRestartDelay(Duration delay) {
@@ -93,6 +110,36 @@ final class SimulatedServer {
   /** Cuts the power just before step {@code step} of {@link #getStepCount}; -1 cancels it. */
   void losePowerAtStep(long step) {
     crashStep = step;
+  }
+
+  /** Makes the next process listen on another port. */
+  void changeAddressAtNextStart() {
+    addressChangePending = true;
+  }
+
+  /** Keeps the server down after its next exit, until {@link #resumeRestarts}. */
+  void suspendRestarts() {
+    restartsSuspended = true;
+  }
+
+  void resumeRestarts() {
+    restartsSuspended = false;
+    if (restartDue) {
+      restart();
+    }
+  }
+
+  /** Kills the process, erases the disks, and restarts after {@code delay}. */
+  void erase(Duration delay) {
+    setRestartDelay(delay);
+    runAfterNextExit(disks::erase);
+    process.close();
+  }
+
+  /** Kills the process for good. */
+  void destroy() {
+    removed = true;
+    process.close();
   }
 
   void requestStop() {
@@ -137,7 +184,7 @@ final class SimulatedServer {
     plannedStopCount++;
     removed = !termination.refusal().isEmpty();
     if (!termination.targetVersion().isEmpty()) {
-      settings = settings.withVersion(termination.targetVersion());
+      updateSettings(termination.targetVersion(), getAddress());
     }
   }
 
@@ -148,8 +195,26 @@ final class SimulatedServer {
       scheduler.schedule(Duration.ZERO, task);
     }
     if (!removed) {
-      scheduler.schedule(restartDelay, () -> process = startProcess());
+      scheduler.schedule(restartDelay, this::restart);
     }
+  }
+
+  private void restart() {
+    restartDue = restartsSuspended;
+    if (!restartDue) {
+      if (addressChangePending) {
+        addressChangePending = false;
+        updateSettings(getVersion(), new Address(getName(), getAddress().port() + 1));
+      }
+      process = startProcess();
+    }
+  }
+
+  private void updateSettings(String version, Address listenAddress) {
+    settings =
+        new ServerSettings(settings.name(), settings.rack(), version, listenAddress, settings.advertisedAddress(), settings.httpAddress(),
+            settings.coordinators(), settings.storage(), settings.readBufferBytes(), settings.hotGroupBytes(), settings.repairBytesPerSecond(),
+            settings.repairBatchBytes(), settings.heartbeatInterval());
   }
 
   private void beforeStep(SimulatedProcess caller, String operation, Path path) {

@@ -1,4 +1,5 @@
 package io.faro.testing.simulation;
+import java.util.function.Supplier;
 
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One run of the real client, server, storage and coordinator logic on one thread, which the seed
- * determines completely. Jobs run throughout; each fault is followed by a wait for the repair.
+ * determines completely. Jobs run throughout; each fault is followed by a wait for the repair, and a count of the copies.
  */
 public final class Simulation {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
@@ -30,33 +31,36 @@ public final class Simulation {
    * @param problems broken promises, uncaught exceptions, hangs and leaks
    * @param traceHash equal for two runs of one seed
    * @param stepCount the disk operations of the first server
+   * @param checkedBlockCount the blocks whose copies were counted after a repair
    */
   public record Result(
       List<String> problems,
       List<Event> history,
       long traceHash,
       long eventCount,
-      long stepCount) {}
+      long stepCount, long checkedBlockCount) {}
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final List<Event> history = new ArrayList<>();
+ private final RepairMonitor monitor;
+ private Supplier<List<CopyCheck.Shuffle>> replicatedShuffles = List::of;
 
-  private Simulation(long seed, int serverCount) {
+  private Simulation(long seed, int serverCount, List<String> racks) {
     this.scheduler = new Scheduler(seed);
     this.cluster =
-        new SimulatedCluster(
-            scheduler, serverCount > 0 ? serverCount : scheduler.getRandom().nextInt(3, 8));
+        new SimulatedCluster(scheduler, Topology.draw(scheduler.getRandom(), serverCount, racks));
+ this.monitor = new RepairMonitor(cluster, () -> replicatedShuffles.get());
   }
 
   /**
    * Runs random faults.
    *
-   * @param serverCount 0 for a random count from 3 to 7
+   * @param serverCount 0 for a random count
+   * @param racks the racks that the servers declare in turn; empty for a random layout
    * @param kindNames the kinds to draw from; empty for all
    */
-  public static Result runFaults(long seed, int serverCount, List<String> kindNames) {
-    Simulation simulation = new Simulation(seed, serverCount);
+  public static Result runFaults(long seed, int serverCount, List<String> racks, List<String> kindNames) { Simulation simulation = new Simulation(seed, serverCount, racks);
     return simulation.run(load -> simulation.injectFaults(load, kindNames));
   }
 
@@ -65,7 +69,7 @@ public final class Simulation {
    * its power before its disk operation number {@code crashStep}, or never if that is -1.
    */
   public static Result runCrashAtStep(long seed, long crashStep) {
-    Simulation simulation = new Simulation(seed, 3);
+    Simulation simulation = new Simulation(seed, 3, List.of(""));
     SimulatedServer server = simulation.cluster.getServers().get(0);
     server.losePowerAtStep(crashStep);
     Kind kind = new Kind("power-loss-at-step", Impact.OUTAGE, simulation::runRestartCycle);
@@ -80,7 +84,8 @@ public final class Simulation {
       SimulatedLoad load =
           new SimulatedLoad(
               cluster, List.of(Durability.REPLICATED, secondDurability), history::add);
-      script.accept(load);
+      replicatedShuffles = load::listReplicatedShuffles;
+ script.accept(load);
       load.finishJobs();
       if (cluster.overloaded) {
         // The 5 s limits apply to the waits of a cluster that has capacity.
@@ -98,11 +103,11 @@ public final class Simulation {
         history,
         scheduler.getTraceHash(),
         scheduler.getEventCount(),
-        cluster.getServers().get(0).getStepCount());
+        cluster.getServers().get(0).getStepCount(), monitor.getCheckedBlockCount());
   }
 
   private void injectFaults(SimulatedLoad load, List<String> kindNames) {
-    List<Kind> kinds = new SimulatedFaults(cluster).listKinds();
+    List<Kind> kinds = new SimulatedFaults(cluster, load, monitor).listKinds();
     List<String> knownNames = kinds.stream().map(Kind::name).toList();
     if (!knownNames.containsAll(kindNames)) {
       throw new SimulationFailure("unknown fault in " + kindNames + "; expected " + knownNames);
@@ -125,7 +130,11 @@ public final class Simulation {
     LOG.info("FAULT: {} of {}", kind.name(), target.getName());
     long startMillis = load.getTimeMillis();
     kind.injector().accept(target);
-    cluster.waitUntilHealthy();
+    if (kind.impact().isCorruption()) {
+      // A corrupt copy is repaired only when a read finds it.
+      replicatedShuffles = List::of;
+    }
+    monitor.waitUntilRepaired();
     Event.Interval time = new Event.Interval(startMillis, load.getTimeMillis());
     history.add(new Event.Fault(kind.name(), target.getName(), time, kind.impact()));
   }

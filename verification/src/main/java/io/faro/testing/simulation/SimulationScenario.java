@@ -24,8 +24,11 @@ public final class SimulationScenario extends Scenario {
   @Option(names = "--seeds", description = "The number of consecutive seeds, from --seed.")
   private int seedCount = 1000;
 
-  @Option(names = "--servers", description = "0 draws from 3 to 7 for each seed.")
+  @Option(names = "--servers", description = "0 draws a count for each seed.")
   private int serverCount;
+
+  @Option(names = "--racks", split = ",", description = "The racks that the servers declare in turn; default: a layout for each seed.")
+  private List<String> racks = List.of();
 
   @Option(names = "--faults", split = ",", description = "The kinds to draw from; default: all.")
   private List<String> kindNames = List.of();
@@ -49,6 +52,7 @@ public final class SimulationScenario extends Scenario {
   private final LongAdder failedRunCount = new LongAdder();
   private final LongAdder jobCount = new LongAdder();
   private final LongAdder eventCount = new LongAdder();
+ private final LongAdder checkedBlockCount = new LongAdder();
 
   @Override
   protected void runScenario(Report report) {
@@ -61,7 +65,8 @@ public final class SimulationScenario extends Scenario {
     report.put("runs", runCount.sum());
     report.put("jobs", jobCount.sum());
     report.put("events", eventCount.sum());
-    report.put("faults", faultCounts);
+    report.put("blocks_with_counted_copies", checkedBlockCount.sum());
+ report.put("faults", faultCounts);
     report.put("violations", failedRunCount.sum()).requireAtMost(0);
   }
 
@@ -76,8 +81,8 @@ public final class SimulationScenario extends Scenario {
           "--seed "
               + runSeed
               + (serverCount == 0 ? "" : " --servers " + serverCount)
-              + (kindNames.isEmpty() ? "" : " --faults " + String.join(",", kindNames));
-      recordResult(options, Simulation.runFaults(runSeed, serverCount, kindNames));
+              + (racks.isEmpty() ? "" : " --racks " + String.join(",", racks)) + (kindNames.isEmpty() ? "" : " --faults " + String.join(",", kindNames));
+      recordResult(options, Simulation.runFaults(runSeed, serverCount, racks, kindNames));
     }
   }
 
@@ -90,6 +95,7 @@ public final class SimulationScenario extends Scenario {
   private void recordResult(String options, Simulation.Result result) {
     runCount.increment();
     eventCount.add(result.eventCount());
+ checkedBlockCount.add(result.checkedBlockCount());
     for (Event event : result.history()) {
       if (event instanceof Event.Fault fault) {
         faultCounts.merge(fault.kind(), 1L, Long::sum);

@@ -34,7 +34,7 @@ class SimulationTest {
         .parallel()
         .forEach(
             seed -> {
-              Simulation.Result result = Simulation.runFaults(seed, 0, List.of());
+              Simulation.Result result = Simulation.runFaults(seed, 0, List.of(), List.of());
               assertThat(result.problems()).as("seed %d", seed).isEmpty();
               assertThat(result.history()).hasAtLeastOneElementOfType(Event.Read.class);
             });
@@ -57,8 +57,8 @@ class SimulationTest {
   @Test
   void replaysASeedExactly() {
     for (long seed = 1; seed <= 8; seed++) {
-      assertThat(Simulation.runFaults(seed, 0, List.of()))
-          .isEqualTo(Simulation.runFaults(seed, 0, List.of()));
+      assertThat(Simulation.runFaults(seed, 0, List.of(), List.of()))
+          .isEqualTo(Simulation.runFaults(seed, 0, List.of(), List.of()));
     }
   }
 }

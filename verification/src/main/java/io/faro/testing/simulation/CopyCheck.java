@@ -1,0 +1,100 @@
+package io.faro.testing.simulation;
+
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.BlockIndex;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerStatus;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Checks the status's claim that repair has finished against the servers' indexes. It covers the
+ * attempts that had committed when it was created, and shares no logic with placement or repair.
+ */
+final class CopyCheck {
+  /** A job ends within this time of its order to delete its shuffle. */
+  private static final Duration MAX_JOB_END_DELAY = Duration.ofSeconds(1);
+
+  /** A replicated shuffle, and its committed attempts. */
+  record Shuffle(ShuffleKey key, int partitionCount, List<Long> attemptIds, BooleanSupplier isInUse) {}
+
+  private record Block(Shuffle shuffle, long attemptId, int partition, int sequence) {}
+
+  private final SimulatedCluster cluster;
+  private final List<Shuffle> shuffles;
+  private final Map<String, Set<Block>> blocksByServerName = new LinkedHashMap<>();
+
+  CopyCheck(SimulatedCluster cluster, List<Shuffle> shuffles) {
+    this.cluster = cluster;
+    this.shuffles = shuffles;
+  }
+
+  /** Lists the blocks of {@code server}. The listing stands for it while it is stopped. */
+  void listBlocks(SimulatedServer server) {
+    Set<Block> blocks = new LinkedHashSet<>();
+    for (Shuffle shuffle : shuffles) {
+      for (BlockIndex page : cluster.listBlocks(server, shuffle.key, shuffle.partitionCount)) {
+        for (int index = 0; index < page.size(); index++) {
+          if (shuffle.attemptIds.contains(page.getAttemptId(index))) {
+            blocks.add(new Block(shuffle, page.getAttemptId(index), page.getPartition(index), page.getSequence(index)));
+          }
+        }
+      }
+    }
+    blocksByServerName.put(server.getName(), blocks);
+  }
+
+  /**
+   * Requires that each block is on two servers that are not dead: in different domains, and in
+   * different racks if any two such servers are. Returns the number of blocks that it checked.
+   */
+  int verify(List<ServerStatus> statuses) {
+    List<ServerStatus> servers = statuses.stream().filter(status -> status.getStatus() != MemberStatus.MEMBER_STATUS_DEAD).toList();
+    Map<Block, List<ServerStatus>> holdersByBlock = new LinkedHashMap<>();
+    for (ServerStatus status : servers) {
+      if (status.getLive()) {
+        listBlocks(cluster.getServer(status.getName()));
+      }
+      blocksByServerName
+          .getOrDefault(status.getName(), Set.of())
+          .forEach(block -> holdersByBlock.computeIfAbsent(block, key -> new ArrayList<>()).add(status));
+    }
+    cluster.scheduler.runFor(MAX_JOB_END_DELAY);
+    holdersByBlock.keySet().removeIf(block -> !block.shuffle.isInUse.getAsBoolean());
+    BiPredicate<ServerStatus, ServerStatus> areSeparated =
+        hasPair(servers, CopyCheck::differInDomainAndRack) ? CopyCheck::differInDomainAndRack : CopyCheck::differInDomain;
+    holdersByBlock.forEach(
+        (block, holders) -> {
+          if (!hasPair(holders, areSeparated)) {
+            throw new SimulationFailure(
+                "the status says that repair has finished, but sequence %d of attempt %d, partition %d of %s is only on %s"
+                    .formatted(block.sequence, block.attemptId, block.partition, block.shuffle.key,
+                        holders.stream().map(CopyCheck::describeServer).toList()));
+          }
+        });
+    return holdersByBlock.size();
+  }
+
+  private static boolean hasPair(List<ServerStatus> servers, BiPredicate<ServerStatus, ServerStatus> condition) {
+    return servers.stream().anyMatch(first -> servers.stream().anyMatch(second -> condition.test(first, second)));
+  }
+
+  private static boolean differInDomain(ServerStatus first, ServerStatus second) {
+    return first.getDomain() != second.getDomain();
+  }
+
+  private static boolean differInDomainAndRack(ServerStatus first, ServerStatus second) {
+    return differInDomain(first, second) && (first.getRack().isEmpty() || !first.getRack().equals(second.getRack()));
+  }
+
+  private static String describeServer(ServerStatus server) {
+    return "%s (domain %d, rack '%s')".formatted(server.getName(), server.getDomain(), server.getRack());
+  }
+}
