@@ -22,6 +22,21 @@ public interface Application {
    */
   CompletableFuture<Void> deleteShuffle(int shuffleId, long belowAttemptId);
 
+  /** Returns whether the application has ended, was evicted, or has lost its lease. */
+  boolean hasEnded();
+
+  /**
+   * Returns this application or, if its lease has expired, a new one with the same {@link
+   * ApplicationInfo}. The old data is then gone, so the caller registers its shuffles with the new
+   * application and recomputes them. Every caller gets the same new application.
+   *
+   * <p>The future is normally complete. After a pause of this process, and once in an outage of the
+   * coordinators, it waits about a second for a renewal. It fails with a {@link FaroException}
+   * after {@link #end} or an eviction, and if the registration fails, which the next call tries
+   * again.
+   */
+  CompletableFuture<Application> ensureRegistered();
+
   /**
    * Ends the application, which deletes all its data and fails this client's open writers and
    * readers of it. If the future fails, the data is deleted when the lease expires.

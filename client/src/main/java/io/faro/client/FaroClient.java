@@ -1,6 +1,7 @@
 package io.faro.client;
 
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.driver.ApplicationRegistrar;
 import io.faro.client.internal.driver.LeasedApplication;
 import io.faro.client.internal.read.MissingAttemptSearch;
 import io.faro.client.internal.read.PrefetchingReader;
@@ -17,7 +18,6 @@ import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.net.TlsOptions;
-import io.faro.transport.proto.RegisterApplicationResponse;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,7 +34,10 @@ public final class FaroClient implements AutoCloseable {
   private static final int MAX_DEFAULT_IO_THREADS = 8;
 
   private final ClientContext context;
-  private final Map<Long, Session> sessionsByApplicationId = new LinkedHashMap<>();
+
+  /** Application ids may repeat across clusters; credentials that are bound to them do not. */
+  private final Map<Credential, Session> sessionsByCredential = new LinkedHashMap<>();
+
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final boolean ownsThreads;
   private boolean closing;
@@ -83,8 +86,9 @@ public final class FaroClient implements AutoCloseable {
   public CompletableFuture<Application> registerApplication(
       List<Address> coordinators, Supplier<Credential> credential, ApplicationInfo info) {
     checkOpen();
-    return LeasedApplication.register(
-        context, coordinators, credential, info, this::startApplication);
+    return new ApplicationRegistrar(
+            context, List.copyOf(coordinators), credential, info, this::startApplication)
+        .register();
   }
 
   /**
@@ -149,8 +153,8 @@ public final class FaroClient implements AutoCloseable {
         return;
       }
       closing = true;
-      sessions = List.copyOf(sessionsByApplicationId.values());
-      sessionsByApplicationId.clear();
+      sessions = List.copyOf(sessionsByCredential.values());
+      sessionsByCredential.clear();
     }
     context
         .loop()
@@ -171,10 +175,8 @@ public final class FaroClient implements AutoCloseable {
     }
   }
 
-  private Application startApplication(
-      RegisterApplicationResponse response, List<Address> coordinators) {
-    Credential credential = Credential.decode(response.getToken());
-    Session session = getSession(response.getApplicationId(), () -> credential);
+  private Application startApplication(ApplicationRegistrar.Registration registration) {
+    Session session = getSession(registration.credential());
     LeasedApplication.Owner owner =
         new LeasedApplication.Owner() {
           @Override
@@ -188,8 +190,7 @@ public final class FaroClient implements AutoCloseable {
             session.close(reason);
           }
         };
-    LeasedApplication application =
-        new LeasedApplication(context, coordinators, credential, response, owner);
+    LeasedApplication application = new LeasedApplication(context, registration, owner);
     session.addUser(new CompletableFuture<>(), application::abandon);
     return application;
   }
@@ -208,20 +209,20 @@ public final class FaroClient implements AutoCloseable {
   }
 
   private Session getSession(ShuffleHandle handle) {
-    return getSession(handle.getKey().applicationId(), handle::decodeCredential);
+    return getSession(handle.decodeCredential());
   }
 
-  private synchronized Session getSession(long applicationId, Supplier<Credential> credential) {
+  private synchronized Session getSession(Credential credential) {
     checkOpen();
     Session session =
-        sessionsByApplicationId.computeIfAbsent(
-            applicationId, key -> new Session(context, credential.get(), this::closeIfIdle));
+        sessionsByCredential.computeIfAbsent(
+            credential, key -> new Session(context, key, this::closeIfIdle));
     session.recordUse();
     return session;
   }
 
   private synchronized void removeSession(Session session) {
-    sessionsByApplicationId.remove(session.getServers().getApplicationId(), session);
+    sessionsByCredential.values().remove(session);
   }
 
   private synchronized void closeIfIdle(Session session) {

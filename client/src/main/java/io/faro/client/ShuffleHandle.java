@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
@@ -102,14 +103,27 @@ public final class ShuffleHandle {
    * Creates the handle of a placement. Applications call {@link Application#registerShuffle}.
    *
    * @param pinnedServerIds up to three server ids for each group
-   * @param memberList the encoded cluster map of version {@code clusterMapVersion}
+   * @param encodedMap the encoded cluster map of version {@code clusterMapVersion}
    */
   public static ShuffleHandle create(
       ShuffleSpec spec,
       List<List<Integer>> pinnedServerIds,
       Credential credential,
       long clusterMapVersion,
-      ByteString memberList) {
+      ByteString encodedMap) {
+    return create(spec, pinnedServerIds, credential, List.of(), clusterMapVersion, encodedMap);
+  }
+
+  /** As the other method, with the coordinators that clients ask when no server answers. */
+  public static ShuffleHandle create(
+      ShuffleSpec spec,
+      List<List<Integer>> pinnedServerIds,
+      Credential credential,
+      List<Address> coordinators,
+      long clusterMapVersion,
+      ByteString encodedMap) {
+    ByteString memberList =
+        HandleCluster.encode(credential.getClusterId(), coordinators).concat(encodedMap);
     byte[] token = credential.encode().getBytes(UTF_8);
     int trailerBytes = spec.mapCount() > 0 ? TRAILER_BYTES : 0;
     ByteBuffer output =
@@ -218,18 +232,30 @@ public final class ShuffleHandle {
 
   /** Parses the cluster map that the driver had when it registered the shuffle. */
   public ClusterMap decodeClusterMap() {
-    return ProtoConversions.decodeClusterMap(
-        UnsafeByteOperations.unsafeWrap(encoded, getTokenOffset() + tokenLength, memberListLength));
+    return ProtoConversions.decodeClusterMap(getMemberList());
   }
 
-  /** Parses the application's credential. */
+  /** Returns the driver's coordinators; none if the driver is of version 0.1.0. */
+  public List<Address> decodeCoordinators() {
+    return HandleCluster.decode(getMemberList()).getCoordinatorAddressesList().stream()
+        .map(Address::parse)
+        .toList();
+  }
+
+  /** Parses the application's credential, which is bound to the cluster. */
   public Credential decodeCredential() {
-    return Credential.decode(new String(encoded, getTokenOffset(), tokenLength, UTF_8));
+    return Credential.decode(new String(encoded, getTokenOffset(), tokenLength, UTF_8))
+        .bindToCluster(HandleCluster.decode(getMemberList()).getClusterId());
   }
 
   @Override
   public String toString() {
     return "shuffle " + key.shuffleId() + " of application " + key.applicationId();
+  }
+
+  private ByteString getMemberList() {
+    return UnsafeByteOperations.unsafeWrap(
+        encoded, getTokenOffset() + tokenLength, memberListLength);
   }
 
   private int getTokenOffset() {

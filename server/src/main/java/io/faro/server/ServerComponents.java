@@ -72,16 +72,21 @@ final class ServerComponents {
     this.incarnation = platform.getRandom().nextLong(1, Long.MAX_VALUE);
     this.identity = ServerIdentity.UNASSIGNED;
     this.clusterMap = recovered.accountedMap;
+    RpcClient peerClient =
+        new RpcClient(
+            platform,
+            client.network(),
+            () -> client.credential().get().bindToCluster(identity.clusterId()));
     this.repair =
         new RepairService(
-            client,
+            peerClient,
             store,
             new RepairService.Settings(
                 settings.repairBytesPerSecond(), settings.repairBatchBytes()),
             clusterMap.getVersion() == 0 ? null : clusterMap,
             byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount),
             () -> loop.execute(() -> repairObserver.run()));
-    this.forwardConnections = new ConnectionPool(client, loop, Notification.Listener.NONE);
+    this.forwardConnections = new ConnectionPool(peerClient, loop, Notification.Listener.NONE);
     this.forwarder = new Forwarder(forwardConnections);
     this.handlers =
         new RequestHandlers(platform, settings, incarnation, store, repair, forwarder, counters);
@@ -112,6 +117,7 @@ final class ServerComponents {
   /** Sets the identity that the data directories hold, which lets the server answer requests. */
   void setIdentity(ServerIdentity storedIdentity) {
     identity = storedIdentity;
+    rpcServer.setClusterId(identity.clusterId());
     rpcServer.setIdentity(identity.serverId(), incarnation);
     setClusterMap(clusterMap);
   }

@@ -62,7 +62,10 @@ public final class ProtoConversions {
 
   /** Returns the value of a {@code member_list} field. */
   public static ByteString encodeClusterMap(ClusterMap clusterMap) {
-    MemberList.Builder list = MemberList.newBuilder().setVersion(clusterMap.getVersion());
+    MemberList.Builder list =
+        MemberList.newBuilder()
+            .setVersion(clusterMap.getVersion())
+            .setRecoveryVersion(clusterMap.getRecoveryVersion());
     for (Member member : clusterMap.getMembers()) {
       list.addMembers(
           MemberEntry.newBuilder()
@@ -100,7 +103,7 @@ public final class ProtoConversions {
       current.getMembers().forEach(member -> membersById.put(member.serverId(), member));
     }
     list.getMembersList().forEach(entry -> membersById.put(entry.getServerId(), toMember(entry)));
-    return new ClusterMap(list.getVersion(), membersById.values());
+    return new ClusterMap(list.getVersion(), list.getRecoveryVersion(), membersById.values());
   }
 
   private static MemberList parseMemberList(ByteString memberList) {

@@ -29,6 +29,7 @@ import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
+import io.faro.transport.proto.RpcError;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
@@ -107,11 +108,7 @@ public final class Applications {
     checkClusterId(request.getClusterId());
     ApplicationActivity application = findOrAdopt(request.getApplicationId());
     if (application == null) {
-      throw new RpcException(
-          ErrorCode.ERROR_CODE_APPLICATION_ENDED,
-          "application "
-              + request.getApplicationId()
-              + " has ended, was evicted, or its lease expired");
+      throw newEndFailure(request.getApplicationId());
     }
     application.renewLease(clock.getMillis());
     deletions.add(application.getId(), request.getDeletionsList());
@@ -388,6 +385,20 @@ public final class Applications {
         + settings.leaseTimeout().toMillis()
         + membership.getInventoryIntervalMillis()
         - nowMillis;
+  }
+
+  private RpcException newEndFailure(long applicationId) {
+    ApplicationActivity ended = endedById.get(applicationId);
+    boolean evicted = ended != null && ended.isEvicted();
+    return new RpcException(
+        RpcError.newBuilder()
+            .setCode(ErrorCode.ERROR_CODE_APPLICATION_ENDED)
+            .setMessage(
+                "application "
+                    + applicationId
+                    + (evicted ? " was evicted" : " has ended, was evicted, or its lease expired"))
+            .setEvicted(evicted)
+            .build());
   }
 
   private void checkClusterId(String clusterId) {

@@ -16,7 +16,6 @@ import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
-import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
@@ -123,11 +122,7 @@ public final class CoordinatorService {
     addHandler(
         service,
         Methods.GET_CLUSTER_MAP,
-        (current, request) ->
-            ClusterMapResponse.newBuilder()
-                .setMemberList(
-                    current.membership.mapEncoder.encodeUpdate(request.getKnownVersion(), false))
-                .build());
+        (current, request) -> current.membership.mapEncoder.getClusterMap(request));
     addHandler(
         service,
         Methods.REGISTER_APPLICATION,

@@ -1,7 +1,10 @@
 package io.faro.coordinator.membership;
 
 import com.google.protobuf.ByteString;
+import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.ClusterMapRequest;
+import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.MemberList;
 import java.util.HashMap;
@@ -42,13 +45,23 @@ public final class MapEncoder {
     changeVersionsByServerId.clear();
   }
 
+  public ClusterMapResponse getClusterMap(ClusterMapRequest request) {
+    Checks.checkClusterId("the client", request.getClusterId(), state.getCluster().getClusterId());
+    return ClusterMapResponse.newBuilder()
+        .setMemberList(encodeUpdate(request.getKnownVersion(), false))
+        .build();
+  }
+
   /** Returns the value of a {@code member_list} field for a peer that has {@code knownVersion}. */
   public ByteString encodeUpdate(long knownVersion, boolean acceptsDelta) {
     long version = getVersion();
     if (knownVersion >= version) {
       return ByteString.EMPTY;
     }
-    MemberList.Builder list = MemberList.newBuilder().setVersion(version);
+    MemberList.Builder list =
+        MemberList.newBuilder()
+            .setVersion(version)
+            .setRecoveryVersion(state.getCluster().getRecoveryMapVersion());
     if (acceptsDelta && knownVersion > 0 && knownVersion >= minBaseVersion) {
       return list.setBaseVersion(knownVersion)
           .addAllMembers(changesByVersion.tailMap(knownVersion, false).values())

@@ -32,7 +32,10 @@ public final class GroupBootstrap {
       }
       directory.writeIdentity(
           newFirstIdentity(
-              platform, address, InitialStates.createCluster(newUuid(platform), coordinators)));
+              platform,
+              address,
+              InitialStates.createCluster(
+                  newUuid(platform), platform.getEpochMillis(), coordinators)));
     }
   }
 

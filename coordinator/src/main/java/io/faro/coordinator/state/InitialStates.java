@@ -20,13 +20,20 @@ public final class InitialStates {
 
   private InitialStates() {}
 
-  public static StateSnapshot createCluster(String clusterId, List<Address> coordinators) {
+  /**
+   * Returns the state of a new cluster.
+   *
+   * @param firstApplicationId the time in epoch milliseconds. Credentials and blocks name only the
+   *     application, so its id must differ from those of the clusters that had the same key before.
+   */
+  public static StateSnapshot createCluster(
+      String clusterId, long firstApplicationId, List<Address> coordinators) {
     ClusterRecord.Builder cluster =
         ClusterRecord.newBuilder()
             .setClusterId(clusterId)
             .setMapVersion(1)
             .setNextServerId(1)
-            .setNextApplicationId(1)
+            .setNextApplicationId(firstApplicationId)
             .setDiskFormat(1)
             .addAllCoordinatorAddresses(
                 coordinators.stream().map(Address::toString).distinct().toList());
@@ -76,6 +83,7 @@ public final class InitialStates {
             (epochMillis / 1_000 + 1) << SEQUENCE_BITS_PER_SECOND);
     return cluster.toBuilder()
         .setMapVersion(nextValue)
+        .setRecoveryMapVersion(nextValue)
         .setNextApplicationId(nextValue)
         .addUnknownApplicationIds(
             IdRange.newBuilder().setStart(cluster.getNextApplicationId()).setEnd(nextValue))

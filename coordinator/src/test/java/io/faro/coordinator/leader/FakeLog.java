@@ -15,7 +15,7 @@ final class FakeLog implements ReplicatedLog {
   private final VirtualTime time;
   private ClusterState state = new ClusterState();
   private StateSnapshot initialState =
-      InitialStates.createCluster("cluster", Address.parseList("c1:1,c2:1,c3:1"));
+      InitialStates.createCluster("cluster", 1, Address.parseList("c1:1,c2:1,c3:1"));
   private long term = 1;
 
   FakeLog(VirtualTime time) {

@@ -12,18 +12,40 @@ public final class ClusterMap {
   public static final ClusterMap EMPTY = new ClusterMap(0, List.of());
 
   private final long version;
+  private final long recoveryVersion;
   private final List<Member> members;
   private final Map<Integer, Member> membersById = new HashMap<>();
 
   /** Creates a map whose {@code version} is greater than that of every earlier map. */
   public ClusterMap(long version, Collection<Member> members) {
+    this(version, 0, members);
+  }
+
+  /**
+   * Creates the map of a cluster whose coordinators lost log entries before {@code
+   * recoveryVersion}.
+   */
+  public ClusterMap(long version, long recoveryVersion, Collection<Member> members) {
     this.version = version;
+    this.recoveryVersion = recoveryVersion;
     this.members = members.stream().sorted(Comparator.comparingInt(Member::serverId)).toList();
     members.forEach(member -> membersById.put(member.serverId(), member));
   }
 
   public long getVersion() {
     return version;
+  }
+
+  public long getRecoveryVersion() {
+    return recoveryVersion;
+  }
+
+  /**
+   * Returns whether each server that was a member in or after map {@code earlierVersion} is either
+   * listed or was removed. Only then does a block that no member has count as lost.
+   */
+  public boolean listsEveryHolderSince(long earlierVersion) {
+    return earlierVersion >= recoveryVersion;
   }
 
   /** Returns the members in ascending order of server id. */

@@ -25,8 +25,14 @@ public final class Credential {
   private final Principal principal;
   private final String keyId;
   private final byte[] secret;
+  private final String clusterId;
 
   Credential(Principal principal, String keyId, byte[] secret) {
+    this(principal, keyId, secret, "");
+  }
+
+  private Credential(Principal principal, String keyId, byte[] secret, String clusterId) {
+    this.clusterId = clusterId;
     this.principal = principal;
     this.keyId = keyId;
     this.secret = secret;
@@ -61,6 +67,19 @@ public final class Credential {
         Base64.getUrlEncoder().withoutPadding().encodeToString(secret));
   }
 
+  /**
+   * Returns this credential for one cluster, so that the servers of another refuse it even if they
+   * have the same key. The text form omits the binding.
+   */
+  public Credential bindToCluster(String boundClusterId) {
+    return new Credential(principal, keyId, secret, boundClusterId);
+  }
+
+  /** Returns the id of the cluster that this credential is bound to; empty if none. */
+  public String getClusterId() {
+    return clusterId;
+  }
+
   public Principal getPrincipal() {
     return principal;
   }
@@ -90,6 +109,20 @@ public final class Credential {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HmacSHA256 is unavailable", e);
     }
+  }
+
+  @Override
+  public boolean equals(Object object) {
+    return object instanceof Credential other
+        && principal.equals(other.principal)
+        && keyId.equals(other.keyId)
+        && clusterId.equals(other.clusterId)
+        && hasSameSecret(other);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(principal.applicationId()) + clusterId.hashCode();
   }
 
   @Override

@@ -191,6 +191,7 @@ public final class RpcConnection {
             .setRole(credential.getPrincipal().role().name())
             .setApplicationId(credential.getPrincipal().applicationId())
             .setKeyId(credential.getKeyId())
+            .setClusterId(credential.getClusterId())
             .setNonce(nonce)
             .setProof(ByteString.copyFrom(credential.sign(FramedConnection.HELLO_PURPOSE, nonces)))
             .build();

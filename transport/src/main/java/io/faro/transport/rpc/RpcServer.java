@@ -37,6 +37,7 @@ public final class RpcServer implements AutoCloseable {
   private volatile Welcome identity = Welcome.getDefaultInstance();
   private volatile Network.@Nullable Listener listener;
   private volatile EventLoop.@Nullable Timer expiryTimer;
+  private volatile String clusterId = "";
   private volatile boolean stopping;
 
   public RpcServer(
@@ -55,6 +56,11 @@ public final class RpcServer implements AutoCloseable {
             .newEventLoop("session-expiry")
             .scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::closeExpiredSessions);
     return Objects.requireNonNull(listener).getAddress();
+  }
+
+  /** Makes later handshakes refuse the credentials that are bound to another cluster. */
+  public void setClusterId(String ownClusterId) {
+    clusterId = ownClusterId;
   }
 
   /** Sets what later handshakes announce. Existing connections that saw another id are closed. */
@@ -110,6 +116,12 @@ public final class RpcServer implements AutoCloseable {
 
   RpcService getService() {
     return service;
+  }
+
+  boolean servesCluster(String expectedClusterId) {
+    return expectedClusterId.isEmpty()
+        || clusterId.isEmpty()
+        || clusterId.equals(expectedClusterId);
   }
 
   Welcome newWelcome(byte[] proof) {

@@ -187,17 +187,24 @@ public final class Session {
         || !MessageDigest.isEqual(
             claimedCredential.sign(FramedConnection.HELLO_PURPOSE, nonces),
             hello.getProof().toByteArray())) {
-      String message = "the credential was not issued by a current key of this cluster";
-      RpcError error = new RpcException(ErrorCode.ERROR_CODE_UNAUTHENTICATED, message).getError();
-      server.countRefusedCredential();
-      connection.send(Frame.of(Frame.ERROR, 0, 0, error));
-      connection.close(message);
+      refuseCredential("the credential was not issued by a current key of this cluster");
+      return;
+    }
+    if (!server.servesCluster(hello.getClusterId())) {
+      refuseCredential("the credential belongs to another cluster");
       return;
     }
     credential = claimedCredential;
     cancelHandshakeTimer();
     byte[] proof = claimedCredential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
     connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, server.newWelcome(proof)));
+  }
+
+  private void refuseCredential(String message) {
+    RpcError error = new RpcException(ErrorCode.ERROR_CODE_UNAUTHENTICATED, message).getError();
+    server.countRefusedCredential();
+    connection.send(Frame.of(Frame.ERROR, 0, 0, error));
+    connection.close(message);
   }
 
   private @Nullable PayloadReceiver onRequest(Frame frame) throws ProtocolException {

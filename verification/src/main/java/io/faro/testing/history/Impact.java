@@ -32,7 +32,8 @@ public enum Impact {
   public boolean allowsLoss(Durability durability) {
     return switch (this) {
       case MASKED, OUTAGE, LONG_OUTAGE -> false;
-      case ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED -> durability == Durability.DISK;
+      case ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED ->
+          durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
     };
   }

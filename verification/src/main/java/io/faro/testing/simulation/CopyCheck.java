@@ -23,7 +23,8 @@ final class CopyCheck {
   private static final Duration MAX_JOB_END_DELAY = Duration.ofSeconds(1);
 
   /** A replicated shuffle, and its committed attempts. */
-  record Shuffle(ShuffleKey key, int partitionCount, List<Long> attemptIds, BooleanSupplier isInUse) {}
+  record Shuffle(
+      ShuffleKey key, int partitionCount, List<Long> attemptIds, BooleanSupplier isInUse) {}
 
   private record Block(Shuffle shuffle, long attemptId, int partition, int sequence) {}
 
@@ -43,7 +44,12 @@ final class CopyCheck {
       for (BlockIndex page : cluster.listBlocks(server, shuffle.key, shuffle.partitionCount)) {
         for (int index = 0; index < page.size(); index++) {
           if (shuffle.attemptIds.contains(page.getAttemptId(index))) {
-            blocks.add(new Block(shuffle, page.getAttemptId(index), page.getPartition(index), page.getSequence(index)));
+            blocks.add(
+                new Block(
+                    shuffle,
+                    page.getAttemptId(index),
+                    page.getPartition(index),
+                    page.getSequence(index)));
           }
         }
       }
@@ -56,7 +62,10 @@ final class CopyCheck {
    * different racks if any two such servers are. Returns the number of blocks that it checked.
    */
   int verify(List<ServerStatus> statuses) {
-    List<ServerStatus> servers = statuses.stream().filter(status -> status.getStatus() != MemberStatus.MEMBER_STATUS_DEAD).toList();
+    List<ServerStatus> servers =
+        statuses.stream()
+            .filter(status -> status.getStatus() != MemberStatus.MEMBER_STATUS_DEAD)
+            .toList();
     Map<Block, List<ServerStatus>> holdersByBlock = new LinkedHashMap<>();
     for (ServerStatus status : servers) {
       if (status.getLive()) {
@@ -64,26 +73,35 @@ final class CopyCheck {
       }
       blocksByServerName
           .getOrDefault(status.getName(), Set.of())
-          .forEach(block -> holdersByBlock.computeIfAbsent(block, key -> new ArrayList<>()).add(status));
+          .forEach(
+              block -> holdersByBlock.computeIfAbsent(block, key -> new ArrayList<>()).add(status));
     }
     cluster.scheduler.runFor(MAX_JOB_END_DELAY);
     holdersByBlock.keySet().removeIf(block -> !block.shuffle.isInUse.getAsBoolean());
     BiPredicate<ServerStatus, ServerStatus> areSeparated =
-        hasPair(servers, CopyCheck::differInDomainAndRack) ? CopyCheck::differInDomainAndRack : CopyCheck::differInDomain;
+        hasPair(servers, CopyCheck::differInDomainAndRack)
+            ? CopyCheck::differInDomainAndRack
+            : CopyCheck::differInDomain;
     holdersByBlock.forEach(
         (block, holders) -> {
           if (!hasPair(holders, areSeparated)) {
             throw new SimulationFailure(
                 "the status says that repair has finished, but sequence %d of attempt %d, partition %d of %s is only on %s"
-                    .formatted(block.sequence, block.attemptId, block.partition, block.shuffle.key,
+                    .formatted(
+                        block.sequence,
+                        block.attemptId,
+                        block.partition,
+                        block.shuffle.key,
                         holders.stream().map(CopyCheck::describeServer).toList()));
           }
         });
     return holdersByBlock.size();
   }
 
-  private static boolean hasPair(List<ServerStatus> servers, BiPredicate<ServerStatus, ServerStatus> condition) {
-    return servers.stream().anyMatch(first -> servers.stream().anyMatch(second -> condition.test(first, second)));
+  private static boolean hasPair(
+      List<ServerStatus> servers, BiPredicate<ServerStatus, ServerStatus> condition) {
+    return servers.stream()
+        .anyMatch(first -> servers.stream().anyMatch(second -> condition.test(first, second)));
   }
 
   private static boolean differInDomain(ServerStatus first, ServerStatus second) {
@@ -91,10 +109,12 @@ final class CopyCheck {
   }
 
   private static boolean differInDomainAndRack(ServerStatus first, ServerStatus second) {
-    return differInDomain(first, second) && (first.getRack().isEmpty() || !first.getRack().equals(second.getRack()));
+    return differInDomain(first, second)
+        && (first.getRack().isEmpty() || !first.getRack().equals(second.getRack()));
   }
 
   private static String describeServer(ServerStatus server) {
-    return "%s (domain %d, rack '%s')".formatted(server.getName(), server.getDomain(), server.getRack());
+    return "%s (domain %d, rack '%s')"
+        .formatted(server.getName(), server.getDomain(), server.getRack());
   }
 }

@@ -64,7 +64,8 @@ final class MembershipFaults {
   }
 
   private void cancelDecommission(SimulatedServer server) {
-    DecommissionServerRequest.Builder request = DecommissionServerRequest.newBuilder().setServer(server.getName());
+    DecommissionServerRequest.Builder request =
+        DecommissionServerRequest.newBuilder().setServer(server.getName());
     cluster.call(AdminMethods.DECOMMISSION_SERVER, request.build());
     cluster.scheduler.runFor(cluster.drawDuration(30));
     cluster.call(AdminMethods.DECOMMISSION_SERVER, request.setCancel(true).build());
@@ -99,14 +100,20 @@ final class MembershipFaults {
     server.destroy();
     cluster.addServer(server.getRack());
     cluster.scheduler.runFor(cluster.drawDuration(30));
-    cluster.call(AdminMethods.REMOVE_SERVER, RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
+    cluster.call(
+        AdminMethods.REMOVE_SERVER,
+        RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
   }
 
   /** Erases the rack of {@code target}, or only that server if no other rack can hold a copy. */
   private void eraseRack(SimulatedServer target) {
-    List<SimulatedServer> rack = cluster.getServers().stream().filter(server -> server.getRack().equals(target.getRack())).toList();
+    List<SimulatedServer> rack =
+        cluster.getServers().stream()
+            .filter(server -> server.getRack().equals(target.getRack()))
+            .toList();
     Duration restartDelay = cluster.drawDuration(60);
-    boolean protectedRack = !target.getRack().isEmpty() && rack.size() < cluster.getServers().size();
+    boolean protectedRack =
+        !target.getRack().isEmpty() && rack.size() < cluster.getServers().size();
     (protectedRack ? rack : List.of(target)).forEach(server -> server.erase(restartDelay));
   }
 
@@ -118,8 +125,14 @@ final class MembershipFaults {
     SimulatedServer newServer = cluster.addServer();
     cluster.waitUntilHealthy();
     List<ServerStatus> statuses = cluster.listServerStatuses();
-    int domain = statuses.stream().filter(status -> status.getName().equals(newServer.getName())).findAny().orElseThrow().getDomain();
-    ServerStatus oldestOfDomain = statuses.stream().filter(status -> status.getDomain() == domain).findFirst().orElseThrow();
+    int domain =
+        statuses.stream()
+            .filter(status -> status.getName().equals(newServer.getName()))
+            .findAny()
+            .orElseThrow()
+            .getDomain();
+    ServerStatus oldestOfDomain =
+        statuses.stream().filter(status -> status.getDomain() == domain).findFirst().orElseThrow();
     cluster.getServer(oldestOfDomain.getName()).erase(Duration.ofSeconds(1));
   }
 
@@ -129,8 +142,12 @@ final class MembershipFaults {
     check.listBlocks(stoppedServer);
     stoppedServer.suspendRestarts();
     cluster.stopServer(stoppedServer);
-    cluster.draw(cluster.getServers().stream().filter(server -> !server.equals(stoppedServer)).toList()).erase(Duration.ofSeconds(1));
-    monitor.checkWhileDown(check, stoppedServer, MemberStatus.MEMBER_STATUS_MAINTENANCE, MAX_CHECK_WAIT.dividedBy(3));
+    cluster
+        .draw(
+            cluster.getServers().stream().filter(server -> !server.equals(stoppedServer)).toList())
+        .erase(Duration.ofSeconds(1));
+    monitor.checkWhileDown(
+        check, stoppedServer, MemberStatus.MEMBER_STATUS_MAINTENANCE, MAX_CHECK_WAIT.dividedBy(3));
     stoppedServer.resumeRestarts();
   }
 }

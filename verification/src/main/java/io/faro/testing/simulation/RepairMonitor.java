@@ -47,7 +47,8 @@ final class RepairMonitor {
    * Runs {@code check} if the status says within {@code timeout} that repair has finished although
    * {@code downServer} is down, and shown as {@code downStatus}.
    */
-  void checkWhileDown(CopyCheck check, SimulatedServer downServer, MemberStatus downStatus, Duration timeout) {
+  void checkWhileDown(
+      CopyCheck check, SimulatedServer downServer, MemberStatus downStatus, Duration timeout) {
     long deadlineNanos = cluster.scheduler.getNanoTime() + timeout.toNanos();
     while (cluster.scheduler.getNanoTime() < deadlineNanos) {
       cluster.scheduler.runFor(REPORT_DELAY);
@@ -57,7 +58,8 @@ final class RepairMonitor {
               status ->
                   status.getName().equals(downServer.getName())
                       ? status.getStatus() == downStatus
-                          && (downStatus == MemberStatus.MEMBER_STATUS_DEAD || status.getUnderReplicatedBytes() == 0)
+                          && (downStatus == MemberStatus.MEMBER_STATUS_DEAD
+                              || status.getUnderReplicatedBytes() == 0)
                       : cluster.isHealthy(status))) {
         checkedBlockCount += check.verify(statuses);
         return;

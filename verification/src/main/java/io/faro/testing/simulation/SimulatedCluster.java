@@ -1,17 +1,11 @@
 package io.faro.testing.simulation;
-import io.faro.transport.rpc.RpcConnection;
-import io.faro.transport.proto.ServerStatus;
-import io.faro.transport.proto.LocateResponse;
-import io.faro.transport.proto.LocateRequest;
-import io.faro.transport.net.Network;
-import io.faro.transport.Methods;
-import io.faro.core.block.BlockIndex;
-import io.faro.core.block.AttemptSet;
-import io.faro.core.ShuffleKey;
-import com.google.protobuf.ByteString;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockIndex;
 import io.faro.server.ServerSettings;
 import io.faro.storage.StorageSettings;
 import io.faro.testing.harness.ServerHealth;
@@ -20,14 +14,19 @@ import io.faro.testing.support.SimulatedNetwork;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.CoordinatorClient;
+import io.faro.transport.Methods;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
-import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.net.Network;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.proto.LocateResponse;
+import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -55,23 +54,43 @@ final class SimulatedCluster {
 
   private final List<SimulatedServer> servers = new ArrayList<>();
   private final Topology topology;
- private final CoordinatorClient adminClient;
- private final RpcClient serverClient;
+  private final String hostPrefix;
+  private final CoordinatorClient adminClient;
+  private final RpcClient serverClient;
 
   SimulatedCluster(Scheduler scheduler, Topology topology) {
+    this(
+        scheduler,
+        topology,
+        new SimulatedNetwork(scheduler),
+        KeyRing.generate(scheduler.getRandom()),
+        "");
+  }
+
+  /** Creates a cluster whose host names start with {@code hostPrefix}, on a shared network. */
+  SimulatedCluster(
+      Scheduler scheduler,
+      Topology topology,
+      SimulatedNetwork network,
+      KeyRing keyRing,
+      String hostPrefix) {
+    this.hostPrefix = hostPrefix;
     this.scheduler = scheduler;
     this.topology = topology;
     this.random = scheduler.getRandom();
     this.overloaded = random.nextInt(4) == 0;
-    this.network = new SimulatedNetwork(scheduler);
-    this.keyRing = KeyRing.generate(random);
-    this.coordinators = new SimulatedCoordinators(scheduler, network, keyRing);
+    this.network = network;
+    this.keyRing = keyRing;
+    this.coordinators = new SimulatedCoordinators(scheduler, network, keyRing, hostPrefix);
     SimulatedProcess operator = new SimulatedProcess(scheduler, "operator");
     Network operatorHost = network.attach(operator);
-    this.serverClient = new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
-    this.adminClient = new CoordinatorClient( new RpcClient( operator, operatorHost, () -> keyRing.issue(Principal.of(Role.ADMIN))),
+    this.serverClient =
+        new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
+    this.adminClient =
+        new CoordinatorClient(
+            new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.ADMIN))),
             operator.newEventLoop("admin"),
-            SimulatedCoordinators.ADDRESSES,
+            coordinators.getAddresses(),
             Notification.Listener.NONE);
     for (int index = 0; index < topology.serverCount(); index++) {
       addServer();
@@ -92,7 +111,8 @@ final class SimulatedCluster {
   }
 
   SimulatedServer addServer(String rack) {
-    SimulatedServer server = new SimulatedServer(scheduler, network, keyRing, drawSettings(servers.size(), rack));
+    SimulatedServer server =
+        new SimulatedServer(scheduler, network, keyRing, drawSettings(servers.size(), rack));
     servers.add(server);
     return server;
   }
@@ -113,10 +133,13 @@ final class SimulatedCluster {
             .addPartitionRanges(0)
             .addPartitionRanges(partitionCount)
             .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()));
-    RpcConnection connection = await("a connection", serverClient.connect(server.getAddress(), Notification.Listener.NONE));
+    RpcConnection connection =
+        await(
+            "a connection", serverClient.connect(server.getAddress(), Notification.Listener.NONE));
     List<BlockIndex> pages = new ArrayList<>();
     do {
-      LocateResponse response = await("an index page", connection.call(Methods.LOCATE, request.build(), WAIT_LIMIT));
+      LocateResponse response =
+          await("an index page", connection.call(Methods.LOCATE, request.build(), WAIT_LIMIT));
       pages.add(BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()));
       request.setCursor(response.getNextCursor());
     } while (request.getCursor() != 0);
@@ -165,7 +188,7 @@ final class SimulatedCluster {
     }
   }
 
-/** Waits until the status shows every server serving and repaired. */
+  /** Waits until the status shows every server serving and repaired. */
   void waitUntilHealthy() {
     pollUntilClear(() -> findHealthProblem(listServerStatuses()));
   }
@@ -188,12 +211,14 @@ final class SimulatedCluster {
   /** Returns whether {@code status} is of the running process, which serves and is repaired. */
   boolean isHealthy(ServerStatus status) {
     SimulatedServer server = getServer(status.getName());
-    return server.isRunning() && server.getIncarnation() == status.getIncarnation() && ServerHealth.isHealthy(status);
+    return server.isRunning()
+        && server.getIncarnation() == status.getIncarnation()
+        && ServerHealth.isHealthy(status);
   }
 
   /** Returns settings small enough that kilobytes of data flush, compact, split and congest. */
   private ServerSettings drawSettings(int index, String rack) {
-    String name = "server" + index;
+    String name = hostPrefix + "server" + index;
     int runBytes = draw(List.of(4 << 10, 16 << 10, 64 << 10));
     StorageSettings storage =
         new StorageSettings(
@@ -209,11 +234,13 @@ final class SimulatedCluster {
             Duration.ofSeconds(20),
             Duration.ofMillis(500));
     return new ServerSettings(
-        name, rack, "1",
+        name,
+        rack,
+        "1",
         new Address(name, 1),
         null,
         "",
-        SimulatedCoordinators.ADDRESSES,
+        coordinators.getAddresses(),
         storage,
         draw(List.of(8 << 20, 32 << 20)),
         draw(List.of(32L << 10, 1L << 30)),

@@ -34,8 +34,6 @@ import java.util.stream.IntStream;
  * it late, and its appends in flight fail whether or not they were committed.
  */
 final class SimulatedCoordinators {
-  static final List<Address> ADDRESSES =
-      IntStream.range(0, 3).mapToObj(index -> new Address("coordinator" + index, 1)).toList();
 
   private static final Duration MIN_COMMIT_TIME = Duration.ofNanos(300_000);
   private static final Duration MAX_COMMIT_TIME = Duration.ofMillis(30);
@@ -45,16 +43,41 @@ final class SimulatedCoordinators {
   private final Scheduler scheduler;
   private final SimulatedNetwork network;
   private final KeyRing keyRing;
-  private final ClusterState committedState = new ClusterState();
+
+  private final List<Address> addresses;
+  private ClusterState committedState = new ClusterState();
+  private StateSnapshot initialState;
   private final List<Node> nodes = new ArrayList<>();
   private long term;
   private int leaderIndex = -1;
 
-  SimulatedCoordinators(Scheduler scheduler, SimulatedNetwork network, KeyRing keyRing) {
+  SimulatedCoordinators(
+      Scheduler scheduler, SimulatedNetwork network, KeyRing keyRing, String hostPrefix) {
     this.scheduler = scheduler;
     this.network = network;
     this.keyRing = keyRing;
-    ADDRESSES.forEach(address -> nodes.add(new Node(address)));
+    this.addresses =
+        IntStream.range(0, 3)
+            .mapToObj(index -> new Address(hostPrefix + "coordinator" + index, 1))
+            .toList();
+    this.initialState = InitialStates.createCluster(hostPrefix + "simulation", 1, addresses);
+    addresses.forEach(address -> nodes.add(new Node(address)));
+    electLeader();
+  }
+
+  List<Address> getAddresses() {
+    return addresses;
+  }
+
+  StateSnapshot takeSnapshot() {
+    return committedState.toSnapshot();
+  }
+
+  /** Replaces the log, as {@code coordinator init} and {@code coordinator recover} do. */
+  void restartFrom(StateSnapshot state) {
+    killAll();
+    committedState = new ClusterState();
+    initialState = state;
     electLeader();
   }
 
@@ -110,7 +133,7 @@ final class SimulatedCoordinators {
 
     @Override
     public String getLeaderAddress() {
-      return leaderIndex < 0 ? "" : ADDRESSES.get(leaderIndex).toString();
+      return leaderIndex < 0 ? "" : addresses.get(leaderIndex).toString();
     }
 
     @Override
@@ -125,7 +148,7 @@ final class SimulatedCoordinators {
 
     @Override
     public StateSnapshot getInitialState() {
-      return InitialStates.createCluster("simulation", ADDRESSES);
+      return initialState;
     }
 
     @Override

@@ -1,5 +1,4 @@
 package io.faro.testing.simulation;
-import java.util.stream.Stream;
 
 import io.faro.testing.history.Impact;
 import io.faro.testing.support.Scheduler;
@@ -7,14 +6,13 @@ import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.AcquireLockRequest;
-import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.ReleaseLockRequest;
-import io.faro.transport.proto.RemoveServerRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The faults and operations of a simulation. Each one returns when its cause has ended. */
 final class SimulatedFaults {
@@ -38,8 +36,8 @@ final class SimulatedFaults {
     this.cluster = cluster;
     this.scheduler = cluster.scheduler;
     this.load = load;
- this.upgrade = new SimulatedUpgrade(cluster);
- this.membershipFaults = new MembershipFaults(cluster, monitor, upgrade);
+    this.upgrade = new SimulatedUpgrade(cluster);
+    this.membershipFaults = new MembershipFaults(cluster, monitor, upgrade);
   }
 
   List<Kind> listKinds() {
@@ -208,5 +206,4 @@ final class SimulatedFaults {
     cluster.pollUntilClear(
         () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
   }
-
 }

@@ -1,21 +1,17 @@
 package io.faro.testing.simulation;
-import io.faro.client.ShuffleHandle;
-import io.faro.client.MapWriter;
-import io.faro.client.FaroClient;
-import io.faro.core.runtime.Futures;
-import io.faro.core.ShuffleKey;
-import java.nio.ByteBuffer;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
 import io.faro.client.ClientSettings;
+import io.faro.client.FaroClient;
+import io.faro.client.MapWriter;
 import io.faro.client.Replication;
+import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
+import io.faro.core.ShuffleKey;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.faro.testing.history.Event;
 import io.faro.testing.history.JobContext;
 import io.faro.testing.history.RecordedJob;
@@ -25,11 +21,13 @@ import io.faro.testing.support.SimulatedNetwork;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -60,10 +58,10 @@ final class SimulatedLoad {
   private final List<Application> applications = new ArrayList<>();
   private final List<Durability> durabilities;
   private final Map<RecordedJob, RunningShuffle> runningJobs = new LinkedHashMap<>();
- private final Map<String, List<Long>> committedAttemptIdsByJob = new HashMap<>();
+  private final Map<String, List<Long>> committedAttemptIdsByJob = new HashMap<>();
   private final EventLoop.Timer arrivalTimer;
   private int jobCount;
- private int nextShuffleId;
+  private int nextShuffleId;
   private long nextAttemptId;
 
   SimulatedLoad(SimulatedCluster cluster, List<Durability> durabilities, Consumer<Event> history) {
@@ -80,7 +78,15 @@ final class SimulatedLoad {
     this.contexts =
         IntStream.range(0, jobThreadCount)
             .mapToObj(
-                index -> new JobContext(driver, driver.newEventLoop("jobs"), clients, event -> { recordCommit(event); history.accept(event); }))
+                index ->
+                    new JobContext(
+                        driver,
+                        driver.newEventLoop("jobs"),
+                        clients,
+                        event -> {
+                          recordCommit(event);
+                          history.accept(event);
+                        }))
             .toList();
     for (Durability durability : durabilities) {
       applications.add(
@@ -90,7 +96,7 @@ final class SimulatedLoad {
                   .draw(clients)
                   .client()
                   .registerApplication(
-                      SimulatedCoordinators.ADDRESSES,
+                      cluster.coordinators.getAddresses(),
                       () -> cluster.keyRing.issue(Principal.of(Role.CLIENT)),
                       new ApplicationInfo("simulation", "user", "", durability))));
     }
@@ -116,7 +122,12 @@ final class SimulatedLoad {
         (job, shuffle) -> {
           List<Long> attemptIds = committedAttemptIdsByJob.get(shuffle.jobName);
           if (attemptIds != null && shuffle.spec.durability() == Durability.REPLICATED) {
-            shuffles.add(new CopyCheck.Shuffle(shuffle.key, shuffle.spec.partitionCount(), List.copyOf(attemptIds), () -> runningJobs.containsKey(job)));
+            shuffles.add(
+                new CopyCheck.Shuffle(
+                    shuffle.key,
+                    shuffle.spec.partitionCount(),
+                    List.copyOf(attemptIds),
+                    () -> runningJobs.containsKey(job)));
           }
         });
     return shuffles;
@@ -131,7 +142,8 @@ final class SimulatedLoad {
     List<ShuffleKey> storedShuffles = new ArrayList<>();
     for (int index = 0; index < STORED_MASS_DELETION_COUNT; index++) {
       int shuffleId = firstShuffleId + index * MASS_DELETION_COUNT / STORED_MASS_DELETION_COUNT;
-      ShuffleHandle handle = application.registerShuffle(new ShuffleSpec(shuffleId, 1, 0, durabilities.get(0)));
+      ShuffleHandle handle =
+          application.registerShuffle(new ShuffleSpec(shuffleId, 1, 0, durabilities.get(0)));
       MapWriter writer = client.newWriter(handle, 0);
       writer.write(0, ByteBuffer.allocate(100));
       cluster.await("a commit", writer.commit());
@@ -139,12 +151,18 @@ final class SimulatedLoad {
     }
     cluster.await(
         "the deletions",
-        Futures.allOf(IntStream.range(firstShuffleId, firstShuffleId + MASS_DELETION_COUNT).mapToObj(shuffleId -> application.deleteShuffle(shuffleId, 1)).toList()));
+        Futures.allOf(
+            IntStream.range(firstShuffleId, firstShuffleId + MASS_DELETION_COUNT)
+                .mapToObj(shuffleId -> application.deleteShuffle(shuffleId, 1))
+                .toList()));
     for (ShuffleKey shuffle : storedShuffles) {
       for (SimulatedServer server : cluster.getServers()) {
         cluster.pollUntilClear(
             Duration.ofMinutes(1),
-            () -> cluster.listBlocks(server, shuffle, 1).get(0).size() == 0 ? "" : server.getName() + " keeps the deleted " + shuffle);
+            () ->
+                cluster.listBlocks(server, shuffle, 1).get(0).size() == 0
+                    ? ""
+                    : server.getName() + " keeps the deleted " + shuffle);
       }
     }
   }
@@ -194,19 +212,27 @@ final class SimulatedLoad {
     int applicationIndex = random.nextInt(applications.size());
     ShuffleSpec shuffle =
         new ShuffleSpec(
-            nextShuffleId++, partitionCount, 1L << random.nextInt(40), durabilities.get(applicationIndex));
+            nextShuffleId++,
+            partitionCount,
+            1L << random.nextInt(40),
+            durabilities.get(applicationIndex));
     JobContext context = contexts.get(jobCount % contexts.size());
     String name = "job" + jobCount++;
- RecordedJob job = new RecordedJob(context, name, spec, shuffle, nextAttemptId);
+    RecordedJob job = new RecordedJob(context, name, spec, shuffle, nextAttemptId);
     nextAttemptId += job.getAttemptIdCount();
     Application application = applications.get(applicationIndex);
-    runningJobs.put(job, new RunningShuffle(name, new ShuffleKey(application.getApplicationId(), shuffle.shuffleId()), shuffle));
+    runningJobs.put(
+        job,
+        new RunningShuffle(
+            name, new ShuffleKey(application.getApplicationId(), shuffle.shuffleId()), shuffle));
     job.run(application).thenRun(() -> runningJobs.remove(job));
   }
 
   private void recordCommit(Event event) {
     if (event instanceof Event.Commit commit) {
-      committedAttemptIdsByJob.computeIfAbsent(commit.job(), job -> new ArrayList<>()).add(commit.attemptId());
+      committedAttemptIdsByJob
+          .computeIfAbsent(commit.job(), job -> new ArrayList<>())
+          .add(commit.attemptId());
     }
   }
 

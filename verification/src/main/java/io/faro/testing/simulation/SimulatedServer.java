@@ -1,6 +1,6 @@
 package io.faro.testing.simulation;
-import io.faro.core.Address;
 
+import io.faro.core.Address;
 import io.faro.server.ServerSettings;
 import io.faro.server.ShuffleServer;
 import io.faro.server.Termination;
@@ -212,9 +212,20 @@ final class SimulatedServer {
 
   private void updateSettings(String version, Address listenAddress) {
     settings =
-        new ServerSettings(settings.name(), settings.rack(), version, listenAddress, settings.advertisedAddress(), settings.httpAddress(),
-            settings.coordinators(), settings.storage(), settings.readBufferBytes(), settings.hotGroupBytes(), settings.repairBytesPerSecond(),
-            settings.repairBatchBytes(), settings.heartbeatInterval());
+        new ServerSettings(
+            settings.name(),
+            settings.rack(),
+            version,
+            listenAddress,
+            settings.advertisedAddress(),
+            settings.httpAddress(),
+            settings.coordinators(),
+            settings.storage(),
+            settings.readBufferBytes(),
+            settings.hotGroupBytes(),
+            settings.repairBytesPerSecond(),
+            settings.repairBatchBytes(),
+            settings.heartbeatInterval());
   }
 
   private void beforeStep(SimulatedProcess caller, String operation, Path path) {

@@ -1,5 +1,4 @@
 package io.faro.testing.simulation;
-import java.util.function.Supplier;
 
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
@@ -14,12 +13,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One run of the real client, server, storage and coordinator logic on one thread, which the seed
- * determines completely. Jobs run throughout; each fault is followed by a wait for the repair, and a count of the copies.
+ * determines completely. Jobs run throughout; each fault is followed by a wait for the repair, and
+ * a count of the copies.
  */
 public final class Simulation {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
@@ -38,19 +39,20 @@ public final class Simulation {
       List<Event> history,
       long traceHash,
       long eventCount,
-      long stepCount, long checkedBlockCount) {}
+      long stepCount,
+      long checkedBlockCount) {}
 
   private final Scheduler scheduler;
   private final SimulatedCluster cluster;
   private final List<Event> history = new ArrayList<>();
- private final RepairMonitor monitor;
- private Supplier<List<CopyCheck.Shuffle>> replicatedShuffles = List::of;
+  private final RepairMonitor monitor;
+  private Supplier<List<CopyCheck.Shuffle>> replicatedShuffles = List::of;
 
   private Simulation(long seed, int serverCount, List<String> racks) {
     this.scheduler = new Scheduler(seed);
     this.cluster =
         new SimulatedCluster(scheduler, Topology.draw(scheduler.getRandom(), serverCount, racks));
- this.monitor = new RepairMonitor(cluster, () -> replicatedShuffles.get());
+    this.monitor = new RepairMonitor(cluster, () -> replicatedShuffles.get());
   }
 
   /**
@@ -60,7 +62,9 @@ public final class Simulation {
    * @param racks the racks that the servers declare in turn; empty for a random layout
    * @param kindNames the kinds to draw from; empty for all
    */
-  public static Result runFaults(long seed, int serverCount, List<String> racks, List<String> kindNames) { Simulation simulation = new Simulation(seed, serverCount, racks);
+  public static Result runFaults(
+      long seed, int serverCount, List<String> racks, List<String> kindNames) {
+    Simulation simulation = new Simulation(seed, serverCount, racks);
     return simulation.run(load -> simulation.injectFaults(load, kindNames));
   }
 
@@ -85,7 +89,7 @@ public final class Simulation {
           new SimulatedLoad(
               cluster, List.of(Durability.REPLICATED, secondDurability), history::add);
       replicatedShuffles = load::listReplicatedShuffles;
- script.accept(load);
+      script.accept(load);
       load.finishJobs();
       if (cluster.overloaded) {
         // The 5 s limits apply to the waits of a cluster that has capacity.
@@ -103,7 +107,8 @@ public final class Simulation {
         history,
         scheduler.getTraceHash(),
         scheduler.getEventCount(),
-        cluster.getServers().get(0).getStepCount(), monitor.getCheckedBlockCount());
+        cluster.getServers().get(0).getStepCount(),
+        monitor.getCheckedBlockCount());
   }
 
   private void injectFaults(SimulatedLoad load, List<String> kindNames) {

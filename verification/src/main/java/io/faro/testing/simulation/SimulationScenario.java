@@ -27,7 +27,10 @@ public final class SimulationScenario extends Scenario {
   @Option(names = "--servers", description = "0 draws a count for each seed.")
   private int serverCount;
 
-  @Option(names = "--racks", split = ",", description = "The racks that the servers declare in turn; default: a layout for each seed.")
+  @Option(
+      names = "--racks",
+      split = ",",
+      description = "The racks that the servers declare in turn; default: a layout for each seed.")
   private List<String> racks = List.of();
 
   @Option(names = "--faults", split = ",", description = "The kinds to draw from; default: all.")
@@ -52,7 +55,7 @@ public final class SimulationScenario extends Scenario {
   private final LongAdder failedRunCount = new LongAdder();
   private final LongAdder jobCount = new LongAdder();
   private final LongAdder eventCount = new LongAdder();
- private final LongAdder checkedBlockCount = new LongAdder();
+  private final LongAdder checkedBlockCount = new LongAdder();
 
   @Override
   protected void runScenario(Report report) {
@@ -66,7 +69,7 @@ public final class SimulationScenario extends Scenario {
     report.put("jobs", jobCount.sum());
     report.put("events", eventCount.sum());
     report.put("blocks_with_counted_copies", checkedBlockCount.sum());
- report.put("faults", faultCounts);
+    report.put("faults", faultCounts);
     report.put("violations", failedRunCount.sum()).requireAtMost(0);
   }
 
@@ -81,7 +84,8 @@ public final class SimulationScenario extends Scenario {
           "--seed "
               + runSeed
               + (serverCount == 0 ? "" : " --servers " + serverCount)
-              + (racks.isEmpty() ? "" : " --racks " + String.join(",", racks)) + (kindNames.isEmpty() ? "" : " --faults " + String.join(",", kindNames));
+              + (racks.isEmpty() ? "" : " --racks " + String.join(",", racks))
+              + (kindNames.isEmpty() ? "" : " --faults " + String.join(",", kindNames));
       recordResult(options, Simulation.runFaults(runSeed, serverCount, racks, kindNames));
     }
   }
@@ -95,7 +99,7 @@ public final class SimulationScenario extends Scenario {
   private void recordResult(String options, Simulation.Result result) {
     runCount.increment();
     eventCount.add(result.eventCount());
- checkedBlockCount.add(result.checkedBlockCount());
+    checkedBlockCount.add(result.checkedBlockCount());
     for (Event event : result.history()) {
       if (event instanceof Event.Fault fault) {
         faultCounts.merge(fault.kind(), 1L, Long::sum);

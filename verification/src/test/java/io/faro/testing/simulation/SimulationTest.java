@@ -2,31 +2,15 @@ package io.faro.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import ch.qos.logback.classic.Level;
 import io.faro.testing.history.Event;
-import io.faro.testing.support.SimulationLog;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** A quick subset of {@code faro-bench simulation}. */
-class SimulationTest {
+class SimulationTest extends SimulationTestBase {
   private static final int SEED_COUNT = 120;
   private static final int CRASH_STEP_STRIDE = 5;
-
-  private static Runnable restoreLogging;
-
-  @BeforeAll
-  static void disableLogging() {
-    restoreLogging = SimulationLog.setLevel(Level.OFF);
-  }
-
-  @AfterAll
-  static void enableLogging() {
-    restoreLogging.run();
-  }
 
   @Test
   void keepsEveryPromiseUnderRandomFaults() {

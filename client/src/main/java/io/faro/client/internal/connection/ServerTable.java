@@ -47,6 +47,7 @@ public final class ServerTable {
   private final Set<Runnable> observers = new LinkedHashSet<>();
   private ClusterMap clusterMap = ClusterMap.EMPTY;
   private boolean notificationPending;
+  private @Nullable CoordinatorMapSource coordinatorMapSource;
   private boolean closed;
   private long lastRefreshNanos;
 
@@ -75,6 +76,10 @@ public final class ServerTable {
 
   /** Adopts the cluster map of {@code handle} if it is newer. */
   public void updateClusterMap(ShuffleHandle handle) {
+    if (coordinatorMapSource == null) {
+      coordinatorMapSource =
+          new CoordinatorMapSource(context, rpcClient, handle.decodeCoordinators());
+    }
     if (handle.getClusterMapVersion() > clusterMap.getVersion()) {
       updateClusterMap(handle.decodeClusterMap());
     }
@@ -100,7 +105,7 @@ public final class ServerTable {
 
   /**
    * Asks one server for a newer cluster map, at a limited rate. With no server connected, it probes
-   * a random member, so that a later call finds one.
+   * a random member, so that a later call finds one, and falls back to the coordinators.
    */
   public void refreshClusterMap() {
     if (clusterMap.getMembers().isEmpty()
@@ -111,7 +116,11 @@ public final class ServerTable {
     List<ServerLink> links = listReadableLinks();
     if (links.isEmpty()) {
       getLink(selectRandom(clusterMap.getMembers())).probeIfDue();
+      if (coordinatorMapSource != null && !closed) {
+        coordinatorMapSource.recordFailedRefresh(clusterMap.getVersion(), this::updateClusterMap);
+      }
     } else {
+      resetCoordinatorMapSource();
       requestClusterMap(selectRandom(links), () -> {});
     }
   }
@@ -178,7 +187,10 @@ public final class ServerTable {
         : null;
   }
 
-  /** Reports wait times to one server, and closes idle connections. Called periodically. */
+  /**
+   * Reports wait times to one server, refreshes the cluster map of an active session, and closes
+   * idle connections. Called periodically.
+   */
   public void runMaintenance() {
     List<ServerLink> links = listReadableLinks();
     WaitTimes waitTimes =
@@ -193,12 +205,15 @@ public final class ServerTable {
                   .build(),
               response -> {},
               failure -> LOG.debug("Wait report failed: {}", failure.getMessage()));
+      // No request fails when a server joins or a rack is declared.
+      refreshClusterMap();
     }
     linksById.values().forEach(link -> link.closeIfIdle(CONNECTION_IDLE_TIMEOUT));
   }
 
   public void close() {
     closed = true;
+    resetCoordinatorMapSource();
     observers.clear();
     linksById.values().forEach(ServerLink::close);
   }
@@ -226,6 +241,12 @@ public final class ServerTable {
                 notificationPending = false;
                 List.copyOf(observers).forEach(Runnable::run);
               });
+    }
+  }
+
+  private void resetCoordinatorMapSource() {
+    if (coordinatorMapSource != null) {
+      coordinatorMapSource.reset();
     }
   }
 

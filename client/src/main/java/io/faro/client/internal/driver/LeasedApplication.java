@@ -1,15 +1,14 @@
 package io.faro.client.internal.driver;
 
+import static io.faro.client.internal.driver.ApplicationRegistrar.describeFailure;
+
 import com.google.protobuf.ByteString;
 import io.faro.client.Application;
-import io.faro.client.ApplicationInfo;
 import io.faro.client.FaroException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
-import io.faro.core.Address;
-import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
@@ -18,24 +17,17 @@ import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.proto.EndApplicationRequest;
 import io.faro.transport.proto.ErrorCode;
-import io.faro.transport.proto.RegisterApplicationRequest;
-import io.faro.transport.proto.RegisterApplicationResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.ShuffleDeletion;
-import io.faro.transport.rpc.Notification;
-import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +42,7 @@ public final class LeasedApplication implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(LeasedApplication.class);
   private static final int MAX_DELETIONS_PER_RENEWAL = 10_000;
   private static final int MIN_RENEW_INTERVAL_MILLIS = 100;
+  private static final Duration LEASE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   /** The client's state for the application. Called on the client's loop. */
   public interface Owner {
@@ -66,13 +59,20 @@ public final class LeasedApplication implements Application {
   private final ClientContext context;
   private final Credential credential;
   private final CoordinatorClient coordinators;
-  private final String clusterId;
+  private final ApplicationRegistrar registrar;
   private final Owner owner;
   private final Deque<Deletion> deletions = new ArrayDeque<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile ClusterView view =
       new ClusterView(ClusterMap.EMPTY, ByteString.EMPTY, ByteString.EMPTY);
   private volatile @Nullable FaroException stopReason;
+
+  /** Until then the lease cannot have expired, or a check has found no coordinator. */
+  private volatile long nextLeaseCheckNanos;
+
+  private volatile boolean expired;
+  private @Nullable CompletableFuture<Application> successor;
+  private CompletableFuture<Void> leaseCheck = CompletableFuture.completedFuture(null);
   private EventLoop.@Nullable Timer renewalTimer;
   private Duration renewInterval = Duration.ZERO;
   private boolean renewing;
@@ -81,65 +81,14 @@ public final class LeasedApplication implements Application {
 
   /** Starts the lease renewals. It must run on the client's loop. */
   public LeasedApplication(
-      ClientContext context,
-      List<Address> addresses,
-      Credential credential,
-      RegisterApplicationResponse registration,
-      Owner owner) {
+      ClientContext context, ApplicationRegistrar.Registration registration, Owner owner) {
     this.context = context;
-    this.credential = credential;
-    this.coordinators = newCoordinatorClient(context, addresses, () -> credential);
+    this.registrar = registration.registrar();
+    this.credential = registration.credential();
+    this.coordinators = registration.newCoordinatorClient();
     this.owner = owner;
-    this.clusterId = registration.getClusterId();
-    applyLease(registration.getLease());
+    applyLease(registration.lease(), context.getNanos());
     scheduleRenewal(renewInterval);
-  }
-
-  /**
-   * Registers an application, and passes the response and the addresses, leader first, to {@code
-   * factory} on the client's loop.
-   */
-  public static CompletableFuture<Application> register(
-      ClientContext context,
-      List<Address> addresses,
-      Supplier<Credential> credential,
-      ApplicationInfo info,
-      BiFunction<RegisterApplicationResponse, List<Address>, Application> factory) {
-    RandomGenerator random = context.platform().getRandom();
-    RegisterApplicationRequest request =
-        RegisterApplicationRequest.newBuilder()
-            .setRequestId(new UUID(random.nextLong(), random.nextLong()).toString())
-            .setName(info.name())
-            .setUser(info.user())
-            .setExternalId(info.externalId())
-            .setDiskDurability(info.durability() == Durability.DISK)
-            .build();
-    CoordinatorClient coordinators = newCoordinatorClient(context, addresses, credential);
-    CompletableFuture<Application> result = new CompletableFuture<>();
-    coordinators
-        .call(Methods.REGISTER_APPLICATION, request, context.settings().requestTimeout())
-        .thenApplyAsync(
-            response ->
-                factory.apply(
-                    response,
-                    Stream.concat(Stream.of(coordinators.getLeaderAddress()), addresses.stream())
-                        .distinct()
-                        .toList()),
-            context.loop())
-        .whenComplete(
-            (application, failure) -> {
-              context
-                  .metrics()
-                  .add(ClientMetrics.Counter.COORDINATOR_REQUESTS, coordinators.getRequestCount());
-              coordinators.close();
-              if (failure == null) {
-                result.complete(application);
-              } else {
-                result.completeExceptionally(
-                    describeFailure("cannot register application '" + info.name() + "'", failure));
-              }
-            });
-    return result;
   }
 
   @Override
@@ -165,6 +114,7 @@ public final class LeasedApplication implements Application {
         spec,
         GroupPlanner.planGroups(spec, current.clusterMap(), current.serverLoads(), random),
         credential,
+        registrar.addresses(),
         current.clusterMap().getVersion(),
         current.memberList());
   }
@@ -199,7 +149,30 @@ public final class LeasedApplication implements Application {
   }
 
   @Override
+  public boolean hasEnded() {
+    return stopReason != null;
+  }
+
+  @Override
+  public CompletableFuture<Application> ensureRegistered() {
+    FaroException reason = stopReason;
+    if (reason != null) {
+      return expired
+          ? getSuccessor().thenCompose(Application::ensureRegistered)
+          : CompletableFuture.failedFuture(reason);
+    }
+    if (context.getNanos() < nextLeaseCheckNanos) {
+      return CompletableFuture.completedFuture(this);
+    }
+    return CompletableFuture.supplyAsync(this::checkLease, context.loop())
+        .thenCompose(check -> check)
+        .thenCompose(
+            ignored -> hasEnded() ? ensureRegistered() : CompletableFuture.completedFuture(this));
+  }
+
+  @Override
   public CompletableFuture<Void> end() {
+    expired = false;
     context
         .loop()
         .execute(
@@ -209,7 +182,7 @@ public final class LeasedApplication implements Application {
                 stopRenewing(new FaroException("application " + getApplicationId() + " has ended"));
                 EndApplicationRequest request =
                     EndApplicationRequest.newBuilder()
-                        .setClusterId(clusterId)
+                        .setClusterId(credential.getClusterId())
                         .setApplicationId(getApplicationId())
                         .build();
                 runOnCompletion(
@@ -217,7 +190,7 @@ public final class LeasedApplication implements Application {
                         Methods.END_APPLICATION, request, context.settings().requestTimeout()),
                     (response, failure) ->
                         completePendingFutures(
-                            failure == null || hasEnded(failure)
+                            failure == null || isEndFailure(failure)
                                 ? null
                                 : describeFailure(
                                     "cannot end application " + getApplicationId(), failure)));
@@ -236,18 +209,7 @@ public final class LeasedApplication implements Application {
     }
   }
 
-  private static CoordinatorClient newCoordinatorClient(
-      ClientContext context, List<Address> addresses, Supplier<Credential> credential) {
-    RpcClient rpcClient = new RpcClient(context.platform(), context.network(), credential);
-    return new CoordinatorClient(rpcClient, context.loop(), addresses, Notification.Listener.NONE);
-  }
-
-  private static FaroException describeFailure(String action, Throwable failure) {
-    RpcException cause = RpcException.from(failure);
-    return new FaroException(action + ": " + cause.getMessage(), cause);
-  }
-
-  private static boolean hasEnded(Throwable failure) {
+  private static boolean isEndFailure(Throwable failure) {
     return RpcException.from(failure).getCode() == ErrorCode.ERROR_CODE_APPLICATION_ENDED;
   }
 
@@ -264,12 +226,9 @@ public final class LeasedApplication implements Application {
       return;
     }
     renewing = true;
+    long startNanos = context.getNanos();
     RenewLeaseRequest request =
-        RenewLeaseRequest.newBuilder()
-            .setClusterId(clusterId)
-            .setApplicationId(getApplicationId())
-            .setKnownMapVersion(view.clusterMap().getVersion())
-            .setAcceptsMapDelta(true)
+        newRenewal()
             .addAllDeletions(
                 deletions.stream().limit(MAX_DELETIONS_PER_RENEWAL).map(Deletion::message).toList())
             .build();
@@ -282,16 +241,13 @@ public final class LeasedApplication implements Application {
             return;
           }
           if (failure == null) {
-            applyLease(lease);
+            applyLease(lease, startNanos);
             for (int count = 0; count < request.getDeletionsCount(); count++) {
               deletions.remove().recorded().complete(null);
             }
             scheduleRenewal(deletions.isEmpty() ? renewInterval : Duration.ZERO);
-          } else if (hasEnded(failure)) {
-            stopRenewing(
-                describeFailure(
-                    "application " + getApplicationId() + " was ended by the cluster", failure));
-            completePendingFutures(null);
+          } else if (isEndFailure(failure)) {
+            onEndedByCluster(failure);
           } else {
             LOG.warn(
                 "Cannot renew the lease of application {}; its shuffles keep running: {}",
@@ -300,6 +256,55 @@ public final class LeasedApplication implements Application {
             scheduleRenewal(renewInterval);
           }
         });
+  }
+
+  private RenewLeaseRequest.Builder newRenewal() {
+    return RenewLeaseRequest.newBuilder()
+        .setClusterId(credential.getClusterId())
+        .setApplicationId(getApplicationId())
+        .setKnownMapVersion(view.clusterMap().getVersion())
+        .setAcceptsMapDelta(true);
+  }
+
+  /** Renews the lease at once, without the backoff of the periodic renewals. */
+  private CompletableFuture<Void> checkLease() {
+    if (leaseCheck.isDone() && stopReason == null) {
+      CompletableFuture<Void> check = new CompletableFuture<>();
+      leaseCheck = check;
+      long startNanos = context.getNanos();
+      runOnCompletion(
+          coordinators.call(Methods.RENEW_LEASE, newRenewal().build(), LEASE_CHECK_TIMEOUT),
+          (lease, failure) -> {
+            if (failure == null) {
+              applyLease(lease, startNanos);
+            } else if (stopReason == null && isEndFailure(failure)) {
+              onEndedByCluster(failure);
+            } else {
+              nextLeaseCheckNanos = Long.MAX_VALUE;
+            }
+            check.complete(null);
+          });
+    }
+    return leaseCheck;
+  }
+
+  private void onEndedByCluster(Throwable failure) {
+    expired = !RpcException.from(failure).getError().getEvicted();
+    // The data is deleted, so end() succeeds. Closing the session would fail its future.
+    ending = true;
+    stopRenewing(
+        describeFailure(
+            "application " + getApplicationId() + " was ended by the cluster", failure));
+    completePendingFutures(null);
+  }
+
+  private synchronized CompletableFuture<Application> getSuccessor() {
+    if (successor == null || successor.isCompletedExceptionally()) {
+      LOG.warn(
+          "Registering again, because the lease of application {} has expired", getApplicationId());
+      successor = registrar.register();
+    }
+    return successor;
   }
 
   private <R> void runOnCompletion(
@@ -316,9 +321,11 @@ public final class LeasedApplication implements Application {
         });
   }
 
-  private void applyLease(RenewLeaseResponse lease) {
+  private void applyLease(RenewLeaseResponse lease, long requestNanos) {
     renewInterval =
         Duration.ofMillis(Math.max(MIN_RENEW_INTERVAL_MILLIS, lease.getRenewIntervalMillis()));
+    // A lease lasts at least four intervals.
+    nextLeaseCheckNanos = requestNanos + 3 * renewInterval.toNanos();
     ClusterMap clusterMap =
         ProtoConversions.applyMapUpdate(view.clusterMap(), lease.getMemberList());
     if (clusterMap.getVersion() > view.clusterMap().getVersion()) {

@@ -234,7 +234,9 @@ final class BlockLocator {
       extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));
       return false;
     }
-    if (round.unavailableServer == null && !table.hasCorruptLocations()) {
+    boolean mapComplete =
+        servers.getClusterMap().listsEveryHolderSince(handle.getClusterMapVersion());
+    if (round.unavailableServer == null && !table.hasCorruptLocations() && mapComplete) {
       endPass();
       return true;
     }
@@ -244,7 +246,10 @@ final class BlockLocator {
       return true;
     }
     if (round.unavailableServer == null) {
-      lastProblem = "every copy of a block arrives with an invalid checksum";
+      lastProblem =
+          mapComplete
+              ? "every copy of a block arrives with an invalid checksum"
+              : "the coordinators were recovered from a copy that may lack servers";
     } else if (!round.unavailableServer.isReadable()) {
       lastProblem = round.unavailableServer.describeProblem();
     }

@@ -1,0 +1,40 @@
+package io.faro.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.WireFormat;
+import io.faro.core.Address;
+import io.faro.transport.proto.ClusterReference;
+import io.faro.transport.proto.MemberList;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * The {@code cluster} field of a handle's member list. It comes first, so that a task finds it
+ * without parsing the members.
+ */
+final class HandleCluster {
+  private HandleCluster() {}
+
+  /** Returns the bytes that precede the encoded cluster map. */
+  static ByteString encode(String clusterId, List<Address> coordinators) {
+    if (clusterId.isEmpty() && coordinators.isEmpty()) {
+      return ByteString.EMPTY;
+    }
+    ClusterReference.Builder cluster = ClusterReference.newBuilder().setClusterId(clusterId);
+    coordinators.forEach(address -> cluster.addCoordinatorAddresses(address.toString()));
+    return MemberList.newBuilder().setCluster(cluster).build().toByteString();
+  }
+
+  /** Returns the default instance for a handle without the field. */
+  static ClusterReference decode(ByteString memberList) {
+    try {
+      CodedInputStream input = memberList.newCodedInput();
+      return WireFormat.getTagFieldNumber(input.readTag()) == MemberList.CLUSTER_FIELD_NUMBER
+          ? ClusterReference.parseFrom(input.readBytes())
+          : ClusterReference.getDefaultInstance();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("malformed shuffle handle: " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.faro.client.internal.driver;
+
+import io.faro.client.Application;
+import io.faro.client.ApplicationInfo;
+import io.faro.client.FaroException;
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.transport.CoordinatorClient;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Credential;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RegisterApplicationResponse;
+import io.faro.transport.proto.RenewLeaseResponse;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcException;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Registers a driver's application, and its successor after a lease has expired.
+ *
+ * @param factory starts the application, on the client's loop
+ */
+public record ApplicationRegistrar(
+    ClientContext context,
+    List<Address> addresses,
+    Supplier<Credential> clientCredential,
+    ApplicationInfo info,
+    Function<Registration, Application> factory) {
+  /**
+   * What the coordinators have granted.
+   *
+   * @param credential the application's, bound to the cluster
+   */
+  public record Registration(
+      ApplicationRegistrar registrar,
+      Address leaderAddress,
+      Credential credential,
+      RenewLeaseResponse lease) {
+    CoordinatorClient newCoordinatorClient() {
+      List<Address> leaderFirst =
+          Stream.concat(Stream.of(leaderAddress), registrar.addresses.stream()).distinct().toList();
+      return registrar.newCoordinatorClient(leaderFirst, () -> credential);
+    }
+  }
+
+  /** Registers a new application. The future fails with a {@link FaroException}. */
+  public CompletableFuture<Application> register() {
+    RandomGenerator random = context.platform().getRandom();
+    RegisterApplicationRequest request =
+        RegisterApplicationRequest.newBuilder()
+            .setRequestId(new UUID(random.nextLong(), random.nextLong()).toString())
+            .setName(info.name())
+            .setUser(info.user())
+            .setExternalId(info.externalId())
+            .setDiskDurability(info.durability() == Durability.DISK)
+            .build();
+    CoordinatorClient coordinators = newCoordinatorClient(addresses, clientCredential);
+    CompletableFuture<Application> result = new CompletableFuture<>();
+    coordinators
+        .call(Methods.REGISTER_APPLICATION, request, context.settings().requestTimeout())
+        .thenApplyAsync(
+            response -> factory.apply(toRegistration(response, coordinators.getLeaderAddress())),
+            context.loop())
+        .whenComplete(
+            (application, failure) -> {
+              context
+                  .metrics()
+                  .add(ClientMetrics.Counter.COORDINATOR_REQUESTS, coordinators.getRequestCount());
+              coordinators.close();
+              if (failure == null) {
+                result.complete(application);
+              } else {
+                result.completeExceptionally(
+                    describeFailure("cannot register application '" + info.name() + "'", failure));
+              }
+            });
+    return result;
+  }
+
+  static FaroException describeFailure(String action, Throwable failure) {
+    RpcException cause = RpcException.from(failure);
+    return new FaroException(action + ": " + cause.getMessage(), cause);
+  }
+
+  private Registration toRegistration(RegisterApplicationResponse response, Address leaderAddress) {
+    Credential credential =
+        Credential.decode(response.getToken()).bindToCluster(response.getClusterId());
+    return new Registration(this, leaderAddress, credential, response.getLease());
+  }
+
+  private CoordinatorClient newCoordinatorClient(
+      List<Address> orderedAddresses, Supplier<Credential> credential) {
+    RpcClient rpcClient = new RpcClient(context.platform(), context.network(), credential);
+    return new CoordinatorClient(
+        rpcClient, context.loop(), orderedAddresses, Notification.Listener.NONE);
+  }
+}

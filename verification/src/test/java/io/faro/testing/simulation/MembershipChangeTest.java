@@ -1,0 +1,122 @@
+package io.faro.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.faro.client.Application;
+import io.faro.client.DataLossException;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.InitialStates;
+import io.faro.testing.simulation.SimulatedClient.Shuffle;
+import io.faro.transport.proto.ServerStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class MembershipChangeTest extends SimulationTestBase {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  @ParameterizedTest
+  @CsvSource({
+    "erased-rack, 9, a b c, 4",
+    "erased-rack, 6, a b, 4",
+    "erased-rack, 7, a b a a a a a, 4",
+    "erased-rack, 30, a b c d e, 1",
+    "decommission, 6, a b c, 4",
+    "erased-after-join, 20, a, 4",
+    "erased-during-stop, 3, a, 4"
+  })
+  void everyBlockHasTwoIndependentCopiesWhenTheStatusSaysSo(
+      String fault, int serverCount, String racks, int seedCount) {
+    List<Simulation.Result> results =
+        LongStream.rangeClosed(1, seedCount)
+            .parallel()
+            .mapToObj(
+                seed ->
+                    Simulation.runFaults(
+                        seed, serverCount, List.of(racks.split(" ")), List.of(fault)))
+            .toList();
+
+    assertThat(results).flatMap(Simulation.Result::problems).isEmpty();
+    assertThat(results).anyMatch(result -> result.checkedBlockCount() > 0);
+  }
+
+  @Test
+  void storedCopiesSpreadToARackThatJoinsLater() {
+    SimulatedCluster cluster = startCluster(new Topology(4, List.of("a")));
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Application application = driver.registerApplication(cluster);
+    List<Shuffle> shuffles =
+        IntStream.range(0, 10)
+            .mapToObj(id -> driver.writeShuffle(application, id, "text"))
+            .toList();
+    List<SimulatedServer> firstRack = cluster.getServers();
+
+    cluster.addServer("b");
+    cluster.waitUntilHealthy();
+    firstRack.forEach(server -> server.erase(SECOND));
+
+    assertThat(shuffles).map(driver::readShuffle).containsOnly("text");
+  }
+
+  @Test
+  void idleExecutorFindsServersThatAllHaveNewAddresses() {
+    SimulatedCluster cluster = startCluster(Topology.withoutRacks(3));
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Shuffle shuffle = driver.writeShuffle(driver.registerApplication(cluster), 0, "text");
+    for (SimulatedServer server : cluster.getServers()) {
+      server.changeAddressAtNextStart();
+      cluster.stopServer(server);
+      cluster.waitUntilHealthy();
+    }
+
+    CompletableFuture<String> read = new SimulatedClient(cluster, "executor").startRead(shuffle);
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+    assertThat(read).isCompletedWithValue("text");
+  }
+
+  @Test
+  void readWaitsForServersThatRecoveredCoordinatorsDoNotKnow() {
+    SimulatedCluster cluster = startCluster(Topology.withoutRacks(1));
+    StateSnapshot oldCopy = cluster.coordinators.takeSnapshot();
+    List<SimulatedServer> laterServers = List.of(cluster.addServer(), cluster.addServer());
+    cluster.waitUntilHealthy();
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Application application = driver.registerApplication(cluster);
+    ServerStatus firstServer = cluster.listServerStatuses().get(0);
+    Shuffle shuffle =
+        IntStream.range(0, 100)
+            .mapToObj(id -> driver.writeShuffle(application, id, "text"))
+            .filter(
+                written ->
+                    written.handle().getPlacement(0).pinnedServerIds().get(2)
+                        == firstServer.getServerId())
+            .findFirst()
+            .orElseThrow();
+    laterServers.forEach(SimulatedServer::suspendRestarts);
+    laterServers.forEach(cluster::stopServer);
+    cluster.coordinators.restartFrom(
+        InitialStates.recoverCluster(
+            oldCopy, cluster.coordinators.getAddresses().get(0), driver.process.getEpochMillis()));
+    cluster.scheduler.runFor(Duration.ofSeconds(10));
+
+    CompletableFuture<String> read = new SimulatedClient(cluster, "executor").startRead(shuffle);
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+    assertThat(read).isNotDone();
+    laterServers.forEach(SimulatedServer::resumeRestarts);
+    assertThat(cluster.await("the read", read)).isEqualTo("text");
+
+    cluster.waitUntilHealthy();
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+    Shuffle laterShuffle = driver.writeShuffle(application, 100, "text");
+    cluster.getServers().forEach(server -> server.erase(SECOND));
+    assertThatThrownBy(() -> driver.readShuffle(laterShuffle))
+        .hasCauseInstanceOf(DataLossException.class);
+  }
+}
