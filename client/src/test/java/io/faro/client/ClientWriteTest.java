@@ -185,8 +185,7 @@ class ClientWriteTest extends ClientTestBase {
 
     assertThat(listHolderIds()).containsExactly(1);
     assertThat(getServer(1).pushes).anyMatch(PushRequest::getSync);
-    // Each partition's block is a slice.
-    assertThat(client.getStatistics().singleCopySliceCount()).isEqualTo(3);
+    assertThat(client.getStatistics().singleCopySliceCount()).isOne();
   }
 
   @Test
@@ -377,7 +376,7 @@ class ClientWriteTest extends ClientTestBase {
         request -> {
           throw new RpcException(ErrorCode.ERROR_CODE_QUOTA_EXCEEDED, "over quota");
         };
-    assertThat(awaitFailure(startAttempt(0, 5000), SECOND, FaroException.class))
+    assertThat(awaitFailure(startAttempt(0, 5000), SECOND, OutOfSpaceException.class))
         .hasMessageContaining("over quota");
   }
 
@@ -431,7 +430,7 @@ class ClientWriteTest extends ClientTestBase {
     startCluster(8);
     servers.forEach(ScriptedServer::admitOnlyRedirectedPushes);
     servers.subList(0, 3).forEach(ScriptedServer::requireCredits);
-    CompletableFuture<MapCommit> commit = startAttempt(0, 300);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
     scheduler.runFor(Duration.ofSeconds(10));
 
     getServer(1).drain();

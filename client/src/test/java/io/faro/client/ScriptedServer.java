@@ -23,6 +23,8 @@ import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WaitTimes;
+import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.PayloadReceiver;
 import io.faro.transport.rpc.RpcException;
@@ -47,6 +49,7 @@ final class ScriptedServer {
   final List<ByteBuffer> blocks = new ArrayList<>();
   final List<PushRequest> pushes = new ArrayList<>();
   final List<CorruptionReport> corruptionReports = new ArrayList<>();
+  final List<WaitTimes> reportedWaits = new ArrayList<>();
   final List<Runnable> heldAnswers = new ArrayList<>();
 
   Function<PushRequest, PushResponse> pushHandler = request -> PushResponse.getDefaultInstance();
@@ -66,6 +69,7 @@ final class ScriptedServer {
   private ReadProgress readProgress;
   private RpcServer rpcServer;
   private ServerPhase phase;
+  private WriteRefusal writeRefusal;
   private long startMapVersion;
 
   ScriptedServer(ClientTestBase cluster, int serverId) {
@@ -84,6 +88,7 @@ final class ScriptedServer {
   void start() {
     process = new SimulatedProcess(cluster.scheduler, host);
     phase = ServerPhase.SERVER_PHASE_SERVING;
+    writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
     startMapVersion = cluster.clusterMap.getVersion();
     readProgress = new ReadProgress(process);
     RpcService service =
@@ -105,6 +110,12 @@ final class ScriptedServer {
                         holdsReads,
                         () -> locate(call)))
             .handle(Methods.FETCH, this::admitFetch)
+            .handle(
+                Methods.REPORT_WAITS,
+                call -> {
+                  reportedWaits.add(call.getRequest().getWaitTimes());
+                  call.respond(Empty.getDefaultInstance());
+                })
             .handle(Methods.GET_PHASE, call -> call.respond(newPhaseNotice()))
             .handle(
                 Methods.GET_CLUSTER_MAP,
@@ -131,6 +142,11 @@ final class ScriptedServer {
   void drain() {
     phase = ServerPhase.SERVER_PHASE_DRAINING;
     rpcServer.broadcast(Methods.PHASE_CHANGED, newPhaseNotice());
+  }
+
+  void fillDisks() {
+    writeRefusal = WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
+    drain();
   }
 
   /** Exits and keeps the blocks. */
@@ -189,7 +205,11 @@ final class ScriptedServer {
   }
 
   private PhaseNotice newPhaseNotice() {
-    return PhaseNotice.newBuilder().setPhase(phase).setStartMapVersion(startMapVersion).build();
+    return PhaseNotice.newBuilder()
+        .setPhase(phase)
+        .setWriteRefusal(writeRefusal)
+        .setStartMapVersion(startMapVersion)
+        .build();
   }
 
   private void answer(boolean isHeld, Runnable answer) {

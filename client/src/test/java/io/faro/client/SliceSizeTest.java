@@ -106,7 +106,7 @@ class SliceSizeTest extends ClientTestBase {
     servers.forEach(ScriptedServer::releaseHeldAnswers);
     servers.forEach(server -> server.holdsAcknowledgements = true);
     scheduler.runFor(Duration.ofMillis(100));
-    assertThat(getServer(1).blocks).hasSizeBetween(2, 3);
+    assertThat(getServer(1).blocks).hasSizeBetween(2, 4);
     assertThat(flushed).isNotDone();
     assertThat(writer.getBufferedBytes()).isEqualTo(bufferedBytes);
 

@@ -1,5 +1,7 @@
 package io.faro.core;
 
+import java.time.Duration;
+
 /** Size limits that clients and servers share. */
 public final class Limits {
   /** The largest payload of one block. Writers fragment larger records. */
@@ -7,6 +9,9 @@ public final class Limits {
 
   /** The largest payload of one push, block headers included. */
   public static final int MAX_PUSH_BYTES = 4 << 20;
+
+  /** How long a grant or a credit is valid. It outlasts a resent packet and a short pause. */
+  public static final Duration GRANT_LIFETIME = Duration.ofSeconds(2);
 
   /** The largest payload of one locate or fetch response, block headers included. */
   public static final int MAX_FETCH_BYTES = 4 << 20;

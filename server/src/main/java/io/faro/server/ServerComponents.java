@@ -161,7 +161,7 @@ final class ServerComponents {
         coordinatorReachable,
         rpcServer.getSessionCount(),
         rpcServer.getRefusedCredentialCount(),
-        handlers.pushes.getBudget().getWaiterCount(),
+        handlers.pushes.getWaitingCreditCount(),
         handlers.reads.getBudget().getWaiterCount(),
         handlers.reads.getBudget().getReservedBytes(),
         getRepairProgress().pendingBytes(),
@@ -173,8 +173,8 @@ final class ServerComponents {
 
   /** Returns the repair's progress. While the server is leaving, admitted pushes count as work. */
   RepairService.Progress getRepairProgress() {
-    // A push reaches the repair's count before it leaves the budget's, hence this order.
-    long admittedBytes = handlers.pushes.getBudget().getReservedBytes();
+    // A push reaches the repair's count before it leaves the admission's, hence this order.
+    long admittedBytes = handlers.pushes.getReservedBytes();
     RepairService.Progress progress = repair.getProgress();
     return progress.leaving()
         ? new RepairService.Progress(

@@ -168,8 +168,7 @@ public final class ShuffleServer implements AutoCloseable {
         recovery.storedBytes(),
         recovery.duration().toMillis());
     recovery.problems().forEach(problem -> LOG.warn("Recovery: {}", problem));
-    state.storeEvents.subscribe(
-        state.handlers.pushes.getBudget()::serveWaiters, this::sendHeartbeat);
+    state.storeEvents.subscribe(state.handlers.pushes::serveCreditRequests, this::sendHeartbeat);
     state.subscribeToRepair(this::sendHeartbeat);
     link.start();
     state.store.preloadCache();

@@ -29,9 +29,6 @@ public final class MemoryBudget {
 
   private static final int WAITER_HEAP_BYTES = 512;
 
-  /** The key of the queue that all repairs share. The other keys are application ids. */
-  private static final long REPAIR_QUEUE_ID = Long.MIN_VALUE;
-
   private final Platform platform;
   private final Pool pool;
   private final Headroom headroom;
@@ -106,22 +103,10 @@ public final class MemoryBudget {
     if (reservation != null) {
       return CompletableFuture.completedFuture(reservation);
     }
-    return enqueue(applicationId, applicationId, byteCount, urgent, requestBytes, isNeeded);
-  }
-
-  /**
-   * As {@link #reserve}, for a copy from another server. All copies together take one turn, because
-   * they are large and would otherwise use up the turns of their application's writers.
-   */
-  public synchronized CompletableFuture<Reservation> reserveForRepair(
-      long applicationId, long byteCount, BooleanSupplier isNeeded) {
-    return waiters.size() == 0 && canReserve(applicationId, byteCount, false)
-        ? CompletableFuture.completedFuture(newReservation(applicationId, byteCount, false))
-        : enqueue(REPAIR_QUEUE_ID, applicationId, byteCount, false, 0, isNeeded);
+    return enqueue(applicationId, byteCount, urgent, requestBytes, isNeeded);
   }
 
   private CompletableFuture<Reservation> enqueue(
-      long queueId,
       long applicationId,
       long byteCount,
       boolean urgent,
@@ -134,14 +119,13 @@ public final class MemoryBudget {
     }
     Waiter waiter =
         new Waiter(
-            queueId,
             applicationId,
             byteCount,
             requestBytes + WAITER_HEAP_BYTES,
             platform.getNanoTime(),
             isNeeded,
             new CompletableFuture<>());
-    getQueue(urgent).add(queueId, waiter);
+    getQueue(urgent).add(applicationId, waiter);
     addQueuedHeapBytes(applicationId, waiter.heapBytes);
     return waiter.result;
   }
@@ -220,8 +204,8 @@ public final class MemoryBudget {
     if (waiter == null || !canReserve(waiter.applicationId, waiter.byteCount, urgent)) {
       return null;
     }
-    queue.recordGrant(waiter.queueId, waiter.byteCount);
-    queue.removeFirst(waiter.queueId);
+    queue.recordGrant(waiter.applicationId, waiter.byteCount);
+    queue.removeFirst(waiter.applicationId);
     return waiter;
   }
 
@@ -232,8 +216,8 @@ public final class MemoryBudget {
             >= headroom.getRequiredFreeBytes(getUsedBytes(applicationId), urgent, borrowedBytes);
   }
 
-  private long getRank(long queueId) {
-    return headroom.getRank(queueId == REPAIR_QUEUE_ID ? Long.MAX_VALUE : getUsedBytes(queueId));
+  private long getRank(long applicationId) {
+    return headroom.getRank(getUsedBytes(applicationId));
   }
 
   private long getUsedBytes(long applicationId) {
@@ -271,7 +255,6 @@ public final class MemoryBudget {
   }
 
   private record Waiter(
-      long queueId,
       long applicationId,
       long byteCount,
       int heapBytes,

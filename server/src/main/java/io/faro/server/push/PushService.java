@@ -1,16 +1,13 @@
 package io.faro.server.push;
 
-import io.faro.core.DecayingSum;
 import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.runtime.Platform;
-import io.faro.server.flow.CreditTable;
-import io.faro.server.flow.Headroom;
 import io.faro.server.flow.HotGroupDetector;
-import io.faro.server.flow.MemoryBudget;
-import io.faro.server.flow.MemoryBudget.Reservation;
 import io.faro.server.metrics.Counter;
 import io.faro.server.metrics.Counters;
+import io.faro.server.push.PushAdmission.Kind;
+import io.faro.server.push.PushAdmission.Reservation;
 import io.faro.server.repair.RepairService;
 import io.faro.server.request.ApplicationTable;
 import io.faro.server.request.Failures;
@@ -40,17 +37,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Admits pushes, grants credits and appends blocks to the store. Thread-safe. */
 public final class PushService {
-  /** One application may make 8/9 of the buffer dirty; the rest is headroom for the others. */
-  private static final int SHARE_FACTOR = 8;
-
-  /** One part in this many of the buffer is kept for redirected pushes and small applications. */
-  private static final int RESERVE_DIVISOR = 10;
-
+  /** A writer of 0.1.0 takes a server for failed if it does not answer within 30 s. */
   private static final Duration MAX_CREDIT_WAIT = Duration.ofSeconds(10);
-  private static final Duration CREDIT_LIFETIME = Duration.ofSeconds(2);
-
-  /** Twice the period of the writers' windows. */
-  private static final Duration FILLING_PERIOD = Duration.ofMillis(400);
 
   private final Platform platform;
   private final BlockStore store;
@@ -60,11 +48,9 @@ public final class PushService {
   private final RepairService repair;
   private final Forwarder forwarder;
   private final Counters counters;
-  private final Headroom headroom;
-  private final MemoryBudget budget;
+  private final PushAdmission admission;
   private final CreditTable credits;
-  private final BufferPool pool = new BufferPool();
-  private final DecayingSum recentBytes = new DecayingSum(FILLING_PERIOD);
+  private final GrantCalculator grants = new GrantCalculator();
   private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
   private int admittedPushCount;
 
@@ -85,10 +71,10 @@ public final class PushService {
     this.repair = repair;
     this.forwarder = forwarder;
     this.counters = counters;
-    this.headroom =
-        new Headroom(SHARE_FACTOR, store.getStatistics().bufferCapacityBytes() / RESERVE_DIVISOR);
-    this.budget = new MemoryBudget(platform, pool, headroom, MAX_CREDIT_WAIT);
-    this.credits = new CreditTable(platform, CREDIT_LIFETIME);
+    this.admission =
+        new PushAdmission(
+            store.getStatistics().bufferCapacityBytes(), this::getFreeBytes, store::getDirtyBytes);
+    this.credits = new CreditTable(platform::getNanoTime, Limits.GRANT_LIFETIME);
   }
 
   /** Reserves space for a push whose header has arrived, or throws to have it discarded. */
@@ -109,7 +95,7 @@ public final class PushService {
       }
       if (reservation == null) {
         reservation =
-            budget.tryReserve(request.getApplicationId(), payloadLength, request.getRedirected());
+            admission.tryReserve(request.getApplicationId(), payloadLength, getKind(request));
       }
       if (reservation == null) {
         throw newNoCreditException(payloadLength);
@@ -135,15 +121,23 @@ public final class PushService {
       throw phase.newRejection();
     }
     Session session = call.getSession();
-    long applicationId = request.getApplicationId();
+    Kind kind =
+        !ApplicationTable.isFromApplication(call)
+            ? Kind.REPAIR
+            : request.getRedirected() ? Kind.REDIRECT : Kind.ORDINARY;
+    long deadlineNanos = platform.getNanoTime() + MAX_CREDIT_WAIT.toNanos();
     CompletableFuture<Reservation> reserved =
-        ApplicationTable.isFromApplication(call)
-            ? budget.reserve(
-                applicationId, request.getByteCount(), request.getRedirected(), 0, session::isOpen)
-            : budget.reserveForRepair(applicationId, request.getByteCount(), session::isOpen);
+        admission.reserve(
+            request.getApplicationId(),
+            request.getByteCount(),
+            kind,
+            () -> session.isOpen() && platform.getNanoTime() - deadlineNanos < 0);
+    admission.serveWaiters();
     reserved.whenComplete(
         (reservation, failure) -> {
-          if (failure == null) {
+          if (failure == null && !session.isOpen()) {
+            reservation.release();
+          } else if (failure == null) {
             long creditId = credits.grant(session.getId(), reservation);
             call.respond(CreditResponse.newBuilder().setCreditId(creditId).build());
           } else if (phase.acceptsPushes()) {
@@ -156,7 +150,7 @@ public final class PushService {
 
   /** Withdraws the credits and credit requests, after the phase has stopped accepting pushes. */
   public void revokeCredits() {
-    budget.failAllWaiters(phase.newRejection());
+    admission.failAllWaiters(phase.newRejection());
     credits.releaseAll();
   }
 
@@ -170,11 +164,48 @@ public final class PushService {
 
   public void expireCredits() {
     counters.add(Counter.EXPIRED_CREDITS, credits.releaseExpired());
-    budget.expireWaiters();
+    admission.expireWaiters();
   }
 
-  public MemoryBudget getBudget() {
-    return budget;
+  /** Serves waiting credit requests. Call it when the buffer has gained free space. */
+  public void serveCreditRequests() {
+    admission.serveWaiters();
+  }
+
+  public int getWaitingCreditCount() {
+    return admission.getWaiterCount();
+  }
+
+  /** Returns the bytes of the credits, and of the admitted pushes that are not stored yet. */
+  public long getReservedBytes() {
+    return admission.getReservedBytes();
+  }
+
+  /** The store's reservations are those of appends in progress, which the admission counts too. */
+  private long getFreeBytes() {
+    StorageStatistics statistics = store.getStatistics();
+    return statistics.availableBytes() + statistics.reservedBytes();
+  }
+
+  private static Kind getKind(PushRequest request) {
+    return request.getRedirected() ? Kind.REDIRECT : Kind.ORDINARY;
+  }
+
+  /** Tells a writer how much it may send next. Sync pushes share one second of disk bandwidth. */
+  private void addGrant(Call<PushRequest, ?> call, int pushBytes, PushResponse.Builder response) {
+    PushRequest request = call.getRequest();
+    long admissibleBytes =
+        admission.getAdmissibleBytes(request.getApplicationId(), getKind(request));
+    long spaceBytes =
+        request.getSync()
+            ? Math.min(admissibleBytes, store.getStatistics().diskBytesPerSecond())
+            : admissibleBytes;
+    long grantBytes =
+        grants.computeGrant(call.getSession().getId(), spaceBytes, platform.getNanoTime());
+    response
+        .setGrantBytes(grantBytes)
+        .setCongested(admissibleBytes <= 2L * pushBytes)
+        .setFilling(grantBytes < Limits.MAX_PUSH_BYTES);
   }
 
   private synchronized void startPush() {
@@ -217,21 +248,6 @@ public final class PushService {
     return slices;
   }
 
-  /** The buffer space that is neither dirty nor promised. */
-  private final class BufferPool implements MemoryBudget.Pool {
-    @Override
-    public long getFreeBytes() {
-      // The store's reservations are those of appends in progress, which the budget also counts.
-      StorageStatistics statistics = store.getStatistics();
-      return statistics.availableBytes() + statistics.reservedBytes();
-    }
-
-    @Override
-    public long getUsedBytes(long applicationId) {
-      return store.getDirtyBytes(applicationId);
-    }
-  }
-
   private final class AdmittedPush implements PayloadReceiver {
     private final Call<PushRequest, PushResponse> call;
     private final long applicationId;
@@ -255,23 +271,20 @@ public final class PushService {
         }
         PushResponse.Builder response = recordSlices(result);
         int byteCount = payload.readableBytes();
-        response.setFilling(
-            recentBytes.add(byteCount, platform.getNanoTime()) > pool.getFreeBytes());
-        // A forward retains the payload, which stays within the budget through the reservation.
+        // A forward retains the payload, which stays within the buffer's limit through the
+        // reservation.
         forwarder
             .forward(call.getRequest(), payload)
             .thenCompose(
                 forwarded -> {
                   reservation.release();
                   response.mergeFrom(forwarded);
-                  response.setCongested(
-                      !budget.isAvailable(
-                          applicationId, 2L * byteCount, call.getRequest().getRedirected()));
                   return result.synced();
                 })
             .whenComplete(
                 (ignored, failure) -> {
                   if (failure == null) {
+                    addGrant(call, byteCount, response);
                     call.respond(response.build());
                   } else {
                     call.fail(Failures.toRpcException(failure));

@@ -103,28 +103,6 @@ class MemoryBudgetTest {
   }
 
   @Test
-  void repairsOfAllApplicationsTakeOneTurn() {
-    for (int writer = 0; writer < 231; writer++) {
-      request(writer % 4);
-    }
-    List<CompletableFuture<Reservation>> repairs = new ArrayList<>();
-    List<CompletableFuture<Reservation>> writes = new ArrayList<>();
-    for (int index = 0; index < 20; index++) {
-      repairs.add(budget.reserveForRepair(index % 4, MIB, () -> true));
-    }
-    for (int index = 0; index < 20; index++) {
-      writes.add(request(index % 4));
-    }
-
-    for (int flushCount = 0; flushCount < 10; flushCount++) {
-      granted.removeFirst().release();
-    }
-
-    assertThat(repairs).filteredOn(CompletableFuture::isDone).hasSize(2);
-    assertThat(writes).filteredOn(CompletableFuture::isDone).hasSize(8);
-  }
-
-  @Test
   void refillsTheReserveWithHalfOfTheFreedMemory() {
     for (int writer = 0; writer < 1_000; writer++) {
       request(writer % 20);
@@ -192,22 +170,6 @@ class MemoryBudgetTest {
     clock.advance(MAX_WAIT);
     budget.expireWaiters();
     assertThat(overdue).isCompletedExceptionally();
-  }
-
-  @Test
-  void creditIsRedeemedOnceByItsSessionOrExpires() {
-    CreditTable credits = new CreditTable(clock, Duration.ofSeconds(2));
-    long usedId = credits.grant(10, budget.tryReserve(1, MIB, false));
-    long unusedId = credits.grant(10, budget.tryReserve(1, 2 * MIB, false));
-
-    assertThat(credits.redeem(11, usedId)).isNull();
-    assertThat(credits.redeem(10, usedId)).isNotNull();
-    assertThat(credits.redeem(10, usedId)).isNull();
-    assertThat(credits.releaseExpired()).isZero();
-    clock.advance(Duration.ofSeconds(2));
-    assertThat(credits.releaseExpired()).isOne();
-    assertThat(credits.redeem(10, unusedId)).isNull();
-    assertThat(budget.getReservedBytes()).isEqualTo(MIB);
   }
 
   private CompletableFuture<Reservation> request(long applicationId) {

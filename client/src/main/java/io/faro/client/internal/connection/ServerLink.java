@@ -2,11 +2,13 @@ package io.faro.client.internal.connection;
 
 import com.google.protobuf.MessageLite;
 import io.faro.core.placement.Member;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.Display;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PhaseNotice;
-import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.Reply;
@@ -16,8 +18,9 @@ import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -26,18 +29,37 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connection to one server, and what this client knows of the server's availability. Confined
- * to the client's loop, where all callbacks run.
+ * The connection to one server, and the failure detector for it. Confined to the client's loop,
+ * where all callbacks run.
  *
- * <p>A link is writable, failed (the last evidence says that it takes no pushes) or unknown (not
- * connected, and nothing has failed). A probe connects if necessary and asks for the phase. The
- * status in the cluster map never excludes a server; it decides only whether a probe is worth a
- * wait.
+ * <p>While a {@link ServerWatch} has the link, it probes a server that has been quiet for {@link
+ * #PING_INTERVAL}: it connects if necessary, and asks for the phase. The transport closes a
+ * connection that stays silent during a request. An unwatched link sends nothing.
  */
 public final class ServerLink {
+  /** What this client knows of the server. The cluster map only gives the initial state. */
+  public enum State {
+    /** No connection is ready, and no failure is known. */
+    CONNECTING,
+    UP,
+    /** It takes reads only. */
+    DRAINING,
+    DOWN
+  }
+
+  /** Shorter than any restart, so that a server that has answered within it has kept its memory. */
+  public static final Duration PING_INTERVAL = Duration.ofMillis(250);
+
+  /** How long a new attempt to reach a server that is down is worth waiting for. */
+  public static final Duration RECHECK_TIMEOUT = PING_INTERVAL.multipliedBy(2);
+
+  /** A healthy watched server answers at least twice in this period. */
+  public static final Duration RESPONSIVE_PERIOD = PING_INTERVAL.multipliedBy(3);
+
+  /** How long an opening connection, or a request on an idle one, may take without any reaction. */
+  public static final Duration CONNECT_WAIT = Duration.ofMillis(50);
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
-  private static final long MIN_PROBE_INTERVAL_MILLIS = 30;
-  private static final long MAX_PROBE_INTERVAL_MILLIS = 600;
   private static final Duration SLOW_READ_PENALTY = Duration.ofSeconds(10);
 
   /** Bounds the wait for a server that sends keepalives but never answers. */
@@ -46,10 +68,12 @@ public final class ServerLink {
   private final ClientContext context;
   private final ServerTable table;
   private final RpcClient rpcClient;
+  private final Set<ServerWatch> watches = new LinkedHashSet<>();
   private Member member;
+  private State state;
   private @Nullable RpcConnection connection;
-  private ServerPhase phase = ServerPhase.SERVER_PHASE_RECOVERING;
-  private boolean failed;
+  private EventLoop.@Nullable Timer pingTimer;
+  private boolean disksFull;
   private boolean credentialRefused;
   private boolean probing;
   private boolean closed;
@@ -59,11 +83,11 @@ public final class ServerLink {
   private int generation;
 
   private int pendingCallCount;
-  private long probeIntervalMillis = MIN_PROBE_INTERVAL_MILLIS;
   private long probeStartNanos;
-  private long nextProbeNanos;
-  private long lastObservationNanos;
-  private long failureNanos;
+
+  /** When a probe last ended; 0 if the state has changed for another reason since. */
+  private long probeEndNanos;
+
   private long lastResponseNanos;
   private long slowReadNanos;
   private long startMapVersion;
@@ -73,6 +97,7 @@ public final class ServerLink {
     this.table = table;
     this.rpcClient = rpcClient;
     this.member = member;
+    this.state = member.status() == Member.Status.ACTIVE ? State.CONNECTING : State.DOWN;
   }
 
   public int getServerId() {
@@ -88,18 +113,33 @@ public final class ServerLink {
     return connection != null && connection.isOpen() ? connection : null;
   }
 
+  public boolean isIndependentOf(ServerLink other) {
+    return member.isIndependentOf(other.member);
+  }
+
+  public State getState() {
+    return state;
+  }
+
   public boolean isWritable() {
-    return getConnection() != null && phase == ServerPhase.SERVER_PHASE_SERVING;
+    return state == State.UP && getConnection() != null;
   }
 
   public boolean isReadable() {
-    return isWritable() || (getConnection() != null && phase == ServerPhase.SERVER_PHASE_DRAINING);
+    return (state == State.UP || state == State.DRAINING) && getConnection() != null;
   }
 
-  /** Returns whether the open connection may soon end because the server is silent. */
-  public boolean isSuspected() {
-    RpcConnection openConnection = getConnection();
-    return openConnection != null && openConnection.isSuspected();
+  /** Returns whether the server is known to take no pushes. */
+  public boolean hasFailed() {
+    return state == State.DRAINING || state == State.DOWN;
+  }
+
+  public boolean hasFullDisks() {
+    return state == State.DRAINING && disksFull;
+  }
+
+  public boolean isResponsive() {
+    return !context.hasElapsed(lastResponseNanos, RESPONSIVE_PERIOD);
   }
 
   /** Returns whether responses are arriving, but so slowly that others may wait behind them. */
@@ -127,59 +167,48 @@ public final class ServerLink {
     return startMapVersion;
   }
 
-  public boolean hasFailed() {
-    return failed;
-  }
-
-  /** Returns when the server stopped taking pushes; meaningful while {@link #hasFailed}. */
-  public long getFailureNanos() {
-    return failureNanos;
-  }
-
   public long getLastResponseNanos() {
     return lastResponseNanos;
   }
 
-  /**
-   * Returns whether a probe of a presumably healthy server started less than {@code maxAge} ago.
-   */
+  /** Returns whether a connection has been opening for less than {@code maxAge}. */
   public boolean isConnecting(Duration maxAge) {
-    return probing
-        && !failed
-        && member.status() == Member.Status.ACTIVE
-        && !context.hasElapsed(probeStartNanos, maxAge);
+    return state == State.CONNECTING && probing && !context.hasElapsed(probeStartNanos, maxAge);
   }
 
-  /** Probes a server that is not writable, unless it was probed recently. */
+  /** Returns whether the server is down by outdated evidence, and a probe will soon renew it. */
+  public boolean isRechecking() {
+    return isOutdated() && probing && !context.hasElapsed(probeStartNanos, RECHECK_TIMEOUT);
+  }
+
+  /** Probes a server that is not up, unless the evidence for that is recent. */
   public void probeIfDue() {
-    if (!isWritable() && (!failed || context.getNanos() >= nextProbeNanos)) {
+    if (state != State.UP
+        && (state == State.CONNECTING
+            || isOutdated()
+            || context.hasElapsed(probeEndNanos, PING_INTERVAL))) {
       probe();
     }
   }
 
-  /** Also probes a writable server, if it has not answered for {@code maxAge}. */
-  public void probeIfIdle(Duration maxAge) {
-    if (isWritable() && context.hasElapsed(lastResponseNanos, maxAge)) {
-      probe();
-    } else {
-      probeIfDue();
+  /** Records that a push on {@code rejectingConnection} met the split signal. */
+  public void recordSplit(@Nullable RpcConnection rejectingConnection, RpcException reason) {
+    if (isWritable() && rejectingConnection == connection) {
+      setState(State.DRAINING, String.valueOf(reason.getMessage()));
     }
   }
 
   /**
-   * Probes a server that is not writable, unless the evidence for that is from {@code sinceNanos}
-   * or later. Returns whether such a probe is running and started less than {@code maxAge} ago.
+   * One server may have returned by the time another fails, as between two waves. So only a probe
+   * after the latest failure shows that both are unavailable.
    */
-  public boolean requireObservationSince(long sinceNanos, Duration maxAge) {
-    if (isWritable() || (failed && lastObservationNanos >= sinceNanos)) {
-      return false;
-    }
-    probe();
-    return probing && !context.hasElapsed(probeStartNanos, maxAge);
+  private boolean isOutdated() {
+    return state == State.DOWN
+        && (probeEndNanos < table.getLastFailureNanos()
+            || context.hasElapsed(probeEndNanos, RpcConnection.SILENCE_TIMEOUT));
   }
 
-  /** Asks for the phase, connecting first if necessary. Observers of the table hear the outcome. */
-  public void probe() {
+  private void probe() {
     if (probing || closed) {
       return;
     }
@@ -208,18 +237,6 @@ public final class ServerLink {
         });
   }
 
-  /** Stops pushes to this server until a probe finds it serving. Reads continue. */
-  public void rejectPushes(RpcConnection rejectingConnection, RpcException reason) {
-    if (isWritable() && rejectingConnection == connection) {
-      phase = ServerPhase.SERVER_PHASE_DRAINING;
-      recordFailure(String.valueOf(reason.getMessage()), context.getNanos());
-    }
-  }
-
-  public void recordAcceptedPush() {
-    probeIntervalMillis = MIN_PROBE_INTERVAL_MILLIS;
-  }
-
   /** Makes readers prefer other servers for a while. */
   public void recordSlowRead() {
     slowReadNanos = context.getNanos();
@@ -229,6 +246,12 @@ public final class ServerLink {
   public <Q extends MessageLite, R extends MessageLite> void call(
       Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
     call(method, request, Unpooled.EMPTY_BUFFER, ServerLink::discardPayload, onSuccess, onFailure);
+  }
+
+  /** Calls a method that has no payload, and that the server may queue. */
+  public <Q extends MessageLite, R extends MessageLite> void callWithoutTimeout(
+      Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
+    callCancellably(method, request, ServerLink::discardPayload, reply -> {}, onSuccess, onFailure);
   }
 
   /**
@@ -340,13 +363,23 @@ public final class ServerLink {
 
   void updateMember(Member current) {
     if (!current.equals(member)) {
-      nextProbeNanos = 0;
+      probeEndNanos = 0;
     }
-    if (!current.address().equals(member.address()) && getConnection() == null) {
-      closeConnection();
-      failed = false;
-    }
+    boolean moved = !current.address().equals(member.address());
     member = current;
+    if (moved && getConnection() == null && !closed) {
+      closeConnection();
+      setState(State.CONNECTING, "has not answered");
+    }
+  }
+
+  void addWatch(ServerWatch watch) {
+    watches.add(watch);
+    schedulePing();
+  }
+
+  void removeWatch(ServerWatch watch) {
+    watches.remove(watch);
   }
 
   void closeIfIdle(Duration idleTime) {
@@ -357,9 +390,30 @@ public final class ServerLink {
 
   void close() {
     closed = true;
-    failed = true;
-    lastProblem = "the connection was closed locally";
     closeConnection();
+    setState(State.DOWN, "the connection was closed locally");
+  }
+
+  private void schedulePing() {
+    if (pingTimer == null && !watches.isEmpty() && !closed) {
+      long dueNanos =
+          (probing ? context.getNanos() : getLastEvidenceNanos()) + PING_INTERVAL.toNanos();
+      long delayNanos = Math.max(CONNECT_WAIT.toNanos(), dueNanos - context.getNanos());
+      pingTimer = context.loop().schedule(Duration.ofNanos(delayNanos), this::onPingTimer);
+    }
+  }
+
+  private void onPingTimer() {
+    pingTimer = null;
+    if (!watches.isEmpty() && context.hasElapsed(getLastEvidenceNanos(), PING_INTERVAL)) {
+      probe();
+    }
+    schedulePing();
+  }
+
+  /** Any response shows that a server is still up, but only a probe that it is up again. */
+  private long getLastEvidenceNanos() {
+    return state == State.UP ? lastResponseNanos : probeEndNanos;
   }
 
   private void closeConnection() {
@@ -382,7 +436,6 @@ public final class ServerLink {
     }
     connection = opened;
     credentialRefused = false;
-    phase = ServerPhase.SERVER_PHASE_RECOVERING;
     opened
         .getCloseFuture()
         .thenAccept(cause -> context.loop().execute(() -> onClosed(opened, cause)));
@@ -391,13 +444,14 @@ public final class ServerLink {
 
   private void requestPhase() {
     int probeGeneration = generation;
-    call(
+    callWithoutTimeout(
         Methods.GET_PHASE,
         Empty.getDefaultInstance(),
         notice -> {
           if (probeGeneration == generation) {
-            probing = false;
-            setPhase(notice, probeStartNanos);
+            setPhase(notice);
+            finishProbe();
+            notifyWatches();
           }
         },
         failure -> {
@@ -409,55 +463,68 @@ public final class ServerLink {
   }
 
   private void failProbe(RpcException failure) {
-    probing = false;
+    if (isRechecking()) {
+      notifyWatches();
+    }
     credentialRefused = failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
-    recordFailure(String.valueOf(failure.getMessage()), probeStartNanos);
+    setState(State.DOWN, String.valueOf(failure.getMessage()));
+    finishProbe();
     table.refreshClusterMap();
+  }
+
+  private void finishProbe() {
+    probing = false;
+    probeEndNanos = context.getNanos();
+    table.notifyObservers();
   }
 
   private void onPhaseNotice(int noticeGeneration, PhaseNotice notice) {
     if (noticeGeneration == generation && connection != null) {
-      setPhase(notice, context.getNanos());
+      setPhase(notice);
     }
   }
 
-  private void setPhase(PhaseNotice notice, long observationNanos) {
-    phase = notice.getPhase();
+  private void setPhase(PhaseNotice notice) {
     startMapVersion = notice.getStartMapVersion();
-    if (phase == ServerPhase.SERVER_PHASE_SERVING) {
-      failed = false;
-      table.notifyObservers();
-    } else {
-      recordFailure("its phase is " + phase, observationNanos);
+    WriteRefusal refusal = notice.getWriteRefusal();
+    disksFull = refusal == WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
+    switch (notice.getPhase()) {
+      case SERVER_PHASE_SERVING -> setState(State.UP, "connected");
+      case SERVER_PHASE_DRAINING ->
+          setState(
+              State.DRAINING,
+              refusal == WriteRefusal.WRITE_REFUSAL_NONE
+                  ? "draining"
+                  : Display.formatEnum(refusal).replace('_', ' '));
+      default -> setState(State.DOWN, Display.formatEnum(notice.getPhase()));
     }
   }
 
   /** An idle connection that ends says nothing about the server's present state. */
   private void onClosed(RpcConnection closedConnection, RpcException cause) {
-    if (closedConnection != connection) {
-      return;
+    if (closedConnection == connection) {
+      connection = null;
+      probeEndNanos = 0;
+      boolean idle = state == State.UP && pendingCallCount == 0 && watches.isEmpty();
+      setState(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));
     }
-    connection = null;
-    if (failed || pendingCallCount > 0) {
-      recordFailure(String.valueOf(cause.getMessage()), context.getNanos());
-    } else {
+  }
+
+  private void setState(State newState, String description) {
+    lastProblem = description;
+    if (newState != state) {
+      boolean hadFailed = hasFailed();
+      state = newState;
+      if (hasFailed() && !hadFailed && !closed) {
+        LOG.info("Not pushing to {}", describeProblem());
+        table.recordFailure();
+      }
+      notifyWatches();
       table.notifyObservers();
     }
   }
 
-  private void recordFailure(String problem, long observationNanos) {
-    lastProblem = problem;
-    lastObservationNanos = Math.max(lastObservationNanos, observationNanos);
-    if (!failed) {
-      LOG.info("Not pushing to {}", describeProblem());
-      failed = true;
-      failureNanos = context.getNanos();
-      lastObservationNanos = failureNanos;
-    }
-    long delayMillis =
-        context.platform().getRandom().nextLong(probeIntervalMillis / 2, probeIntervalMillis);
-    nextProbeNanos = context.getNanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
-    probeIntervalMillis = Math.min(MAX_PROBE_INTERVAL_MILLIS, 2 * probeIntervalMillis);
-    table.notifyObservers();
+  private void notifyWatches() {
+    watches.forEach(ServerWatch::notifyListener);
   }
 }

@@ -35,7 +35,7 @@ public final class ServerTable {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(500);
 
   /** Long enough to probe every candidate again, so that no earlier refusal decides. */
-  private static final Duration CREDENTIAL_RETRY_PERIOD = Duration.ofSeconds(3);
+  public static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
 
   private final ClientContext context;
   private final long applicationId;
@@ -50,6 +50,7 @@ public final class ServerTable {
   private @Nullable CoordinatorMapSource coordinatorMapSource;
   private boolean closed;
   private long lastRefreshNanos;
+  private long lastFailureNanos;
 
   public ServerTable(ClientContext context, Credential credential) {
     this.context = context;
@@ -173,7 +174,7 @@ public final class ServerTable {
    * is connected, and most of those that failed have refused the credential. Otherwise null.
    */
   public @Nullable String findCredentialRefusal(long waitStartNanos) {
-    if (!context.hasElapsed(waitStartNanos, CREDENTIAL_RETRY_PERIOD)
+    if (!context.hasElapsed(waitStartNanos, REFUSAL_TIMEOUT)
         || linksById.values().stream().anyMatch(link -> link.getConnection() != null)) {
       return null;
     }
@@ -228,6 +229,15 @@ public final class ServerTable {
       }
     }
     return link;
+  }
+
+  /** Records that a server has just stopped taking pushes. */
+  void recordFailure() {
+    lastFailureNanos = context.getNanos();
+  }
+
+  long getLastFailureNanos() {
+    return lastFailureNanos;
   }
 
   /** Runs the observers in a later task, once for any number of calls until then. */

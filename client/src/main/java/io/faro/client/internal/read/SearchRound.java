@@ -132,7 +132,6 @@ final class SearchRound {
 
   private boolean isAvailable(ServerLink link) {
     if (!link.isReadable()) {
-      link.requireObservationSince(history.getLastFailureNanos(), Duration.ZERO);
       link.probeIfDue();
     }
     return link.isReadable() && !history.isSuspended(link);

@@ -2,6 +2,7 @@ package io.faro.client.internal.write;
 
 import io.faro.client.FaroException;
 import io.faro.client.LocationHint;
+import io.faro.client.OutOfSpaceException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.WaitCause;
 import io.faro.client.internal.connection.ClientContext;
@@ -28,6 +29,7 @@ final class AttemptProgress {
   private volatile @Nullable FaroException failure;
   private int locationHint = LocationHint.NONE;
   private WaitCause waitCause = WaitCause.PUSH;
+  private int delayingServerId;
   private long waitStartNanos;
 
   AttemptProgress(ServerTable servers, ShuffleHandle handle, long attemptId) {
@@ -35,6 +37,10 @@ final class AttemptProgress {
     this.waitRecorder = servers.getWaitRecorder();
     this.handle = handle;
     this.attemptId = attemptId;
+  }
+
+  ClientContext getContext() {
+    return context;
   }
 
   ShuffleHandle getHandle() {
@@ -65,12 +71,15 @@ final class AttemptProgress {
     locationHint = LocationHint.addLocation(locationHint, splitLevel, candidateIndex);
   }
 
-  /** Records a slice that was saved or dropped, and what delayed it. */
-  void removeUnsaved(long byteCount, WaitCause cause) {
+  /** Records a slice that was saved or dropped, and what delayed it at which server. */
+  void removeUnsaved(long byteCount, WaitCause cause, int serverId) {
     List<Waiter> satisfied = new ArrayList<>();
     synchronized (this) {
       unsavedBytes -= byteCount;
-      waitCause = cause.compareTo(waitCause) > 0 ? cause : waitCause;
+      if (cause.compareTo(waitCause) >= 0) {
+        waitCause = cause;
+        delayingServerId = serverId;
+      }
       waiters.removeIf(waiter -> unsavedBytes <= waiter.maxUnsavedBytes() && satisfied.add(waiter));
       if (!satisfied.isEmpty() && waiters.isEmpty()) {
         recordWait();
@@ -90,6 +99,7 @@ final class AttemptProgress {
     if (waiters.isEmpty()) {
       waitStartNanos = context.getNanos();
       waitCause = WaitCause.PUSH;
+      delayingServerId = 0;
     }
     Waiter waiter = new Waiter(maxUnsavedBytes, new CompletableFuture<>());
     waiters.add(waiter);
@@ -100,8 +110,13 @@ final class AttemptProgress {
    * Fails the attempt, unless it has already failed. It must precede dropping any of its slices.
    */
   void fail(String problem) {
+    fail(new WriteFailure(problem, false));
+  }
+
+  void fail(WriteFailure cause) {
+    String message = "attempt " + attemptId + " of " + handle + " failed: " + cause.problem();
     FaroException exception =
-        new FaroException("attempt " + attemptId + " of " + handle + " failed: " + problem);
+        cause.outOfSpace() ? new OutOfSpaceException(message) : new FaroException(message);
     List<Waiter> failedWaiters;
     synchronized (this) {
       if (failure != null) {
@@ -118,6 +133,10 @@ final class AttemptProgress {
   }
 
   private void recordWait() {
-    waitRecorder.addWait(waitCause, context.getNanos() - waitStartNanos);
+    waitRecorder.addWait(
+        waitCause,
+        handle.getKey().shuffleId(),
+        delayingServerId,
+        context.getNanos() - waitStartNanos);
   }
 }

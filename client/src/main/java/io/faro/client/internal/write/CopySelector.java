@@ -2,157 +2,139 @@ package io.faro.client.internal.write;
 
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
-import io.faro.core.placement.Member;
-import io.faro.transport.rpc.RpcConnection;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+import io.faro.client.internal.connection.ServerWatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
-/** Selects the servers for the copies that a slice lacks, and starts the probes that it needs. */
+/**
+ * Selects the candidates for further copies of one slice. It adds every server that it considers to
+ * the slice's watch, so that the slice hears when a better choice exists.
+ */
 final class CopySelector {
-  /** How long an opening connection keeps its turn while a later candidate may be ready. */
-  private static final Duration PRIMARY_CONNECT_WAIT = Duration.ofMillis(50);
+  static final int NONE = -1;
 
-  private static final Duration FALLBACK_CONNECT_WAIT = Duration.ofMillis(250);
+  private final CandidateList candidates;
+  private final Function<ServerLink, PushQueue> queues;
+  private final ServerWatch watch;
+  private final List<ServerLink> claimedLinks = new ArrayList<>(3);
+  private @Nullable ServerLink failedLink;
 
-  /** How long the probe of a failed server, or of one in maintenance, delays a fallback. */
-  private static final Duration PROBE_WAIT = Duration.ofMillis(750);
+  CopySelector(
+      CandidateList candidates,
+      Function<ServerLink, PushQueue> queues,
+      ServerWatch watch,
+      List<Copy> copies) {
+    this.candidates = candidates;
+    this.queues = queues;
+    this.watch = watch;
+    copies.forEach(copy -> claimedLinks.add(copy.link));
+  }
 
-  /** A presumably healthy server is waited for until the transport reports its silence. */
-  private static final Duration SILENCE_WAIT = RpcConnection.SILENCE_TIMEOUT.multipliedBy(3);
-
-  private static final Duration MAX_PRIMARY_OBSERVATION_AGE = Duration.ofSeconds(6);
-  private static final Duration MAX_FALLBACK_OBSERVATION_AGE = Duration.ofSeconds(15);
+  /** Returns the first considered server that was draining or down. */
+  @Nullable ServerLink getFailedLink() {
+    return failedLink;
+  }
 
   /**
-   * The result of a selection.
+   * Returns the index of the candidate for a missing copy, or {@link #NONE}. If that candidate is
+   * not writable, the slice must wait for its connection. A spare is used only once every primary
+   * is known to be unavailable or overdue, which keeps a group on three servers.
    *
-   * @param complete whether the slice is saved once its old and new copies are acknowledged
-   * @param degraded whether it is incomplete because a server has failed
+   * @param awaitsRechecks whether to wait for the recheck of a server that was down
    */
-  record Selection(List<Slice.Copy> newCopies, boolean complete, boolean degraded) {}
-
-  private final Slice slice;
-  private final CandidateList candidates;
-  private final long nowNanos;
-  private final IntArrayList selectedIndexes = new IntArrayList(2);
-
-  /** The selected servers, and those whose opening connection is waited for. */
-  private final List<Member> claimedMembers = new ArrayList<>(2);
-
-  private boolean sawFailure;
-
-  private CopySelector(Slice slice, CandidateList candidates, long nowNanos) {
-    this.slice = slice;
-    this.candidates = candidates;
-    this.nowNanos = nowNanos;
+  int claimCandidate(boolean awaitsRechecks) {
+    int primaryCount = candidates.getPrimaryCount();
+    IntPredicate isUndecided =
+        index ->
+            getLink(index).getState() == ServerLink.State.CONNECTING
+                || (awaitsRechecks && getLink(index).isRechecking());
+    int index =
+        claimFirst(primaryCount, acceptsCopy(Delay.NONE).or(isConnecting(ServerLink.CONNECT_WAIT)));
+    if (index == NONE) {
+      index = claimFirst(primaryCount, acceptsCopy(Delay.LATE));
+    }
+    if (index == NONE) {
+      index = claimFirst(primaryCount, isUndecided);
+    }
+    IntPredicate isOpening = isConnecting(ServerLink.PING_INTERVAL);
+    if (index == NONE) {
+      index =
+          claimFirst(
+              candidates.getSpareLimit(),
+              acceptsCopy(Delay.LATE).or(isOpening).and(candidates::isEligibleSpare));
+    }
+    if (index == NONE) {
+      index = claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE).or(isOpening));
+    }
+    return index == NONE ? claimFirst(candidates.size(), isUndecided) : index;
   }
 
-  static Selection selectCopies(Slice slice, CandidateList candidates, long nowNanos) {
-    return new CopySelector(slice, candidates, nowNanos).select();
+  /**
+   * Returns the index of a candidate that has none of {@code copies}, and would at once take a copy
+   * that has {@code delay}; or {@link #NONE}.
+   */
+  int claimReplacement(Delay delay, List<Copy> copies) {
+    return claimFirst(
+        delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
+        acceptsCopy(Delay.NONE)
+            .and(candidates::isEligibleSpare)
+            .and(index -> copies.stream().noneMatch(copy -> copy.link == getLink(index)))
+            .and(index -> getLink(index).isResponsive() && !getQueue(index).isCongested()));
   }
 
-  private Selection select() {
-    for (int index = 0; index < candidates.getPrimaryCount() && !isFullyClaimed(); index++) {
-      candidates.getLink(index).probeIfDue();
-      claim(index, PRIMARY_CONNECT_WAIT);
-    }
-    if (isFullyClaimed()) {
-      return toSelection();
-    }
-    // The first failure may be over by the time of the second, as between two waves. Only evidence
-    // from after the latest failure shows that the servers are unavailable at the same time.
-    long latestFailureNanos = findLatestPrimaryFailure();
-    boolean probing = false;
-    long primarySinceNanos =
-        Math.max(latestFailureNanos, nowNanos - MAX_PRIMARY_OBSERVATION_AGE.toNanos());
-    for (int index = 0; index < candidates.getPrimaryCount(); index++) {
-      probing |= awaitsProbe(index, primarySinceNanos);
-    }
-    if (probing) {
-      if (slice.isOverdue(nowNanos)) {
-        claimConnectedSpares();
-      }
-      return toSelection();
-    }
-    long fallbackSinceNanos =
-        Math.max(latestFailureNanos, nowNanos - MAX_FALLBACK_OBSERVATION_AGE.toNanos());
-    for (int index = candidates.getPrimaryCount();
-        index < candidates.size() && !isFullyClaimed();
-        index++) {
-      probing |= awaitsProbe(index, fallbackSinceNanos);
-      claim(index, FALLBACK_CONNECT_WAIT);
-    }
-    return isFullyClaimed() || probing ? toSelection() : selectSingleCopy();
+  /** Returns the index of the first available candidate, even if it has a copy. */
+  int findAnyCandidate() {
+    claimedLinks.clear();
+    return claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE));
   }
 
-  private void claimConnectedSpares() {
-    for (int index = candidates.getPrimaryCount();
-        index < candidates.getSpareLimit() && !isFullyClaimed();
-        index++) {
-      if (candidates.isEligibleSpare(index)) {
-        claim(index, Duration.ZERO);
-      }
-    }
-  }
-
-  private void claim(int index, Duration connectWait) {
-    ServerLink link = candidates.getLink(index);
-    sawFailure |= link.hasFailed();
-    if (isIndependent(link) && (link.isWritable() || link.isConnecting(connectWait))) {
-      claimedMembers.add(link.getMember());
-      if (link.isWritable()) {
-        selectedIndexes.add(index);
-      }
-    }
-  }
-
-  private boolean awaitsProbe(int index, long sinceNanos) {
-    ServerLink link = candidates.getLink(index);
-    return isIndependent(link)
-        && (link.requireObservationSince(sinceNanos, PROBE_WAIT)
-            || link.isConnecting(SILENCE_WAIT));
-  }
-
-  /** No independent pair is available: asks one server for a disk acknowledgement. */
-  private Selection selectSingleCopy() {
-    if (slice.getRequiredCopyCount() > 1) {
-      for (int index = 0; index < candidates.size(); index++) {
-        if (candidates.getLink(index).isWritable()) {
-          return new Selection(
-              List.of(new Slice.Copy(slice, candidates, index, true)), true, false);
+  /**
+   * Claims the first of {@code count} candidates that matches and is independent of the claimed.
+   */
+  private int claimFirst(int count, IntPredicate filter) {
+    for (int index = 0; index < count; index++) {
+      ServerLink link = getLink(index);
+      if (isIndependent(link)) {
+        watch.add(link);
+        failedLink = failedLink == null && link.hasFailed() ? link : failedLink;
+        if (filter.test(index)) {
+          claimedLinks.add(link);
+          return index;
         }
       }
     }
-    return new Selection(List.of(), false, true);
-  }
-
-  private Selection toSelection() {
-    List<Slice.Copy> newCopies = new ArrayList<>(selectedIndexes.size());
-    boolean sync = slice.getRequiredCopyCount() == 1;
-    selectedIndexes.forEach(index -> newCopies.add(new Slice.Copy(slice, candidates, index, sync)));
-    boolean complete = slice.copies.size() + newCopies.size() >= slice.getRequiredCopyCount();
-    return new Selection(newCopies, complete, !complete && sawFailure);
-  }
-
-  private long findLatestPrimaryFailure() {
-    long latestNanos = 0;
-    for (int index = 0; index < candidates.getPrimaryCount(); index++) {
-      ServerLink link = candidates.getLink(index);
-      if (link.hasFailed()) {
-        latestNanos = Math.max(latestNanos, link.getFailureNanos());
-      }
-    }
-    return latestNanos;
+    return NONE;
   }
 
   private boolean isIndependent(ServerLink link) {
-    return slice.acceptsCopyOn(link)
-        && claimedMembers.stream().allMatch(link.getMember()::isIndependentOf);
+    for (ServerLink claimedLink : claimedLinks) {
+      if (!link.isIndependentOf(claimedLink)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  private boolean isFullyClaimed() {
-    return slice.copies.size() + claimedMembers.size() >= slice.getRequiredCopyCount();
+  private IntPredicate acceptsCopy(Delay maxDelay) {
+    return index ->
+        getLink(index).isWritable()
+            && getQueue(index).isAvailable()
+            && getQueue(index).getDelay().isAtMost(maxDelay);
+  }
+
+  private IntPredicate isConnecting(Duration maxAge) {
+    return index -> getLink(index).isConnecting(maxAge);
+  }
+
+  private ServerLink getLink(int index) {
+    return candidates.getLink(index);
+  }
+
+  private PushQueue getQueue(int index) {
+    return queues.apply(getLink(index));
   }
 }

@@ -1,22 +1,22 @@
 package io.faro.client.internal.write;
 
-import io.faro.client.WaitCause;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.client.internal.connection.ServerLink;
-import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.write.PushSender.Push;
+import io.faro.core.Limits;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HotGroup;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
-import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,277 +25,308 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ordinary or the redirected copies that wait for one server. It batches them across attempts,
- * limits the pushes in flight, and acquires credits while the server is congested. Confined to the
- * client's loop.
+ * The ordinary or the redirected copies for one server. It batches them across groups and attempts,
+ * keeps the server's grant, and acquires a credit for each push while the server is congested. It
+ * reports the outcome of each copy to its slice. Confined to the client's loop.
  */
 final class PushQueue {
-  /**
-   * The bytes in flight are limited to this many full pushes; beyond this count, small ones wait.
-   */
-  private static final int WINDOW_PUSH_COUNT = 4;
-
+  /** Keeps the request's header within the transport's limit. */
   private static final int MAX_SLICES_PER_PUSH = 4096;
-  private static final Duration CREDIT_STALL_TIMEOUT = Duration.ofMillis(500);
 
-  /** How long a stall or a congestion signal describes the server. */
-  private static final Duration SIGNAL_LIFETIME = Duration.ofSeconds(2);
+  /** A server that stays slow then delays a writer by one hedge delay in 20. */
+  private static final Duration DELAY_MEMORY = Duration.ofSeconds(10);
 
-  /** Receives the outcome of each copy that leaves the queue, exactly once. */
-  interface Listener {
-    void onAcknowledged(List<Slice.Copy> copies, PushResponse response);
-
-    /** The server had no room for the copy, which must be queued again. */
-    void onRefused(Slice.Copy copy);
-
-    /** The copy is not stored. {@code failure} is null if it was never sent. */
-    void onFailed(Slice.Copy copy, @Nullable RpcException failure);
-  }
-
+  private final PushSender sender;
   private final ClientContext context;
-  private final long applicationId;
-  private final WriteWindow window;
-  private final PushLatencies latencies;
   private final ServerLink link;
-  private final Listener listener;
   private final boolean redirected;
-  private final int maxPushBytes;
 
-  /**
-   * A refused copy keeps its position, so that a slice's servers take their copies in one order.
-   */
-  private final SortedSet<Slice.Copy> queuedCopies =
-      new TreeSet<>(Comparator.comparingLong(copy -> copy.sequence));
+  /** In the order of their slices, so that a refused copy keeps its position. */
+  private final SortedSet<Copy> queuedCopies =
+      new TreeSet<>(
+          Comparator.comparingLong((Copy copy) -> copy.slice.getSequence())
+              .thenComparing(copy -> copy.sync));
 
-  /** For each request in flight, the time at which it counts as stalled. */
-  private final LongArrayList stallDeadlines = new LongArrayList();
-
+  private final ArrayDeque<Push> pushes = new ArrayDeque<>();
   private long queuedBytes;
   private long inFlightBytes;
+  private long grantBytes;
   private boolean congested;
-  private boolean creditPending;
-  private boolean drainScheduled;
-  private long congestionNanos;
-  private long stallNanos;
+  private long grantNanos;
+
+  /** The start of the pending credit request; 0 without one. */
+  private long creditRequestNanos;
+
   private long acknowledgementNanos;
+  private long failureNanos;
+  private String lastFailure = "";
+  private Delay rememberedDelay = Delay.NONE;
+  private long rememberedDelayNanos;
+  private @Nullable RpcConnection delayedConnection;
 
-  PushQueue(
-      ServerTable servers,
-      WriteWindow window,
-      PushLatencies latencies,
-      ServerLink link,
-      boolean redirected,
-      Listener listener) {
-    this.window = window;
-    this.latencies = latencies;
-    this.redirected = redirected;
-    this.context = servers.getContext();
-    this.applicationId = servers.getApplicationId();
+  PushQueue(PushSender sender, ServerLink link, boolean redirected) {
+    this.sender = sender;
+    this.context = sender.getServers().getContext();
     this.link = link;
-    this.listener = listener;
-    this.maxPushBytes = context.settings().maxPushBytes();
+    this.redirected = redirected;
   }
 
-  /** Queues {@code copy}. It is sent in a later task, together with those queued until then. */
-  void add(Slice.Copy copy) {
+  void add(Copy copy) {
     queuedCopies.add(copy);
-    copy.redirected = redirected;
-    queuedBytes += copy.slice.byteCount;
-    scheduleDrain();
+    queuedBytes += copy.slice.getByteCount();
+    sender.scheduleSend(this);
   }
 
-  /** Returns whether {@code copy} was in the queue. */
-  boolean remove(Slice.Copy copy) {
-    boolean removed = queuedCopies.remove(copy);
-    queuedBytes -= removed ? copy.slice.byteCount : 0;
-    return removed;
+  void remove(Copy copy) {
+    queuedBytes -= queuedCopies.remove(copy) ? copy.slice.getByteCount() : 0;
+  }
+
+  ServerLink getLink() {
+    return link;
+  }
+
+  boolean isForRedirects() {
+    return redirected;
+  }
+
+  long getFirstSequence() {
+    return queuedCopies.first().slice.getSequence();
   }
 
   long getAcknowledgementNanos() {
     return acknowledgementNanos;
   }
 
-  /** Returns whether a push or credit request has recently taken unusually long. */
-  private boolean isStalled() {
-    long nowNanos = context.getNanos();
-    for (int index = 0; index < stallDeadlines.size(); index++) {
-      if (nowNanos >= stallDeadlines.getLong(index)) {
-        stallNanos = nowNanos;
-      }
-    }
-    return nowNanos - stallNanos < SIGNAL_LIFETIME.toNanos();
+  /** Returns how many bytes may be queued or in flight. Without a valid grant, it is one slice. */
+  long getWindowBytes() {
+    return Math.min(
+        sender.getLimit().getServerBytes(), hasGrant() ? grantBytes : sender.getMaxSliceBytes());
   }
 
-  /** Returns whether queued copies should move. Redirected ones leave at the first congestion. */
-  boolean isDelaying() {
-    return redirected ? !hasHeadroom() : isStalled();
+  boolean hasRoom() {
+    return queuedBytes + inFlightBytes < getWindowBytes();
+  }
+
+  /** Returns whether the next push needs a credit. */
+  boolean isCongested() {
+    return creditRequestNanos != 0 || (congested && hasGrant());
+  }
+
+  /** Returns whether the server is up, and has not just failed a push. */
+  boolean isAvailable() {
+    return link.isWritable() && context.hasElapsed(failureNanos, ServerLink.PING_INTERVAL);
   }
 
   /**
-   * Returns whether {@code copy} waits in a delaying queue, or its own push has stalled. A push
-   * that was just sent with a credit has not, however long the credit took.
+   * Returns how late the server is, or recently was. A wait for a credit makes only redirects
+   * overdue, so that an overloaded fleet does not scatter its groups.
    */
-  boolean isDelayed(Slice.Copy copy) {
-    return copy.isQueued()
-        ? isDelaying()
-        : context.hasElapsed(copy.sendNanos, latencies.getStallTimeout(copy.sync));
+  Delay getDelay() {
+    Delay delay = getPushDelay();
+    if (creditRequestNanos != 0) {
+      Delay creditDelay = sender.classifyDelay(creditRequestNanos, false);
+      delay = max(delay, creditDelay == Delay.OVERDUE && !redirected ? Delay.LATE : creditDelay);
+    }
+    boolean remembered =
+        delayedConnection == link.getConnection()
+            && !context.hasElapsed(rememberedDelayNanos, DELAY_MEMORY);
+    return remembered ? max(delay, rememberedDelay) : delay;
   }
 
-  /** Returns whether a delay is due to the server's memory, and not to slow pushes. */
-  boolean isCongested() {
-    return congested || !context.hasElapsed(congestionNanos, SIGNAL_LIFETIME);
-  }
-
-  /** Returns whether nothing suggests that the server would delay more pushes. */
-  boolean hasHeadroom() {
-    return !creditPending && context.hasElapsed(congestionNanos, SIGNAL_LIFETIME) && !isStalled();
-  }
-
-  void scheduleDrain() {
-    if (!drainScheduled && !queuedCopies.isEmpty()) {
-      drainScheduled = true;
-      context.loop().execute(this::drainQueue);
+  /** Keeps later slices away from a server whose late push was replaced by another server's. */
+  void recordBypass() {
+    Delay delay = getPushDelay();
+    if (delay != Delay.NONE) {
+      rememberDelay(delay);
     }
   }
 
-  private void drainQueue() {
-    drainScheduled = false;
+  /** Returns the server's identity and why it takes no slices, for error messages. */
+  String describeProblem() {
+    if (!link.isWritable()) {
+      return link.describeProblem();
+    }
+    if (failureNanos > acknowledgementNanos) {
+      return link + ": " + lastFailure;
+    }
+    return link + (isCongested() ? ": its buffer is full" : ": connected");
+  }
+
+  /** Requests a credit if one is needed, and returns whether a push can be sent without one. */
+  boolean prepareSend() {
     RpcConnection connection = link.getConnection();
-    if (connection == null || !link.isWritable()) {
-      takeQueuedCopies().forEach(copy -> listener.onFailed(copy, null));
-      return;
+    if (queuedCopies.isEmpty() || connection == null || !link.isWritable()) {
+      return false;
     }
-    while (!queuedCopies.isEmpty() && !creditPending && isWindowOpen()) {
-      if (congested) {
-        requestCredit(connection);
-      } else {
-        sendPush(connection, takeBatch(maxPushBytes), 0);
-      }
+    if (isCongested() && creditRequestNanos == 0) {
+      requestCredit(connection);
     }
+    return creditRequestNanos == 0;
   }
 
-  private boolean isWindowOpen() {
-    return inFlightBytes < (long) WINDOW_PUSH_COUNT * maxPushBytes
-        && (stallDeadlines.size() < WINDOW_PUSH_COUNT || queuedBytes >= maxPushBytes / 2);
+  /** Sends one push, after {@link #prepareSend} has returned true. */
+  void sendBatch() {
+    long maxBytes = Math.min(context.settings().maxPushBytes(), sender.getLimit().getServerBytes());
+    sendPush(takeBatch(Math.max(maxBytes, queuedCopies.first().slice.getByteCount())), 0);
+  }
+
+  private boolean hasGrant() {
+    return !context.hasElapsed(grantNanos, Limits.GRANT_LIFETIME);
+  }
+
+  private void setGrant(long byteCount, boolean needsCredit) {
+    grantBytes = byteCount;
+    congested = needsCredit;
+    grantNanos = context.getNanos();
+  }
+
+  private Delay getPushDelay() {
+    Push oldest = pushes.peekFirst();
+    return oldest == null ? Delay.NONE : sender.classifyDelay(oldest.startNanos, oldest.sync);
+  }
+
+  private void rememberDelay(Delay delay) {
+    rememberedDelay = delay;
+    rememberedDelayNanos = context.getNanos();
+    delayedConnection = link.getConnection();
   }
 
   private void requestCredit(RpcConnection connection) {
     int byteCount =
         Math.max(
-            queuedCopies.first().slice.byteCount,
-            (int) Math.min(queuedBytes, window.getQuantumBytes()));
-    long stallDeadline = startRequest(CREDIT_STALL_TIMEOUT);
-    creditPending = true;
-    link.call(
+            queuedCopies.first().slice.getByteCount(),
+            (int) Math.min(queuedBytes, sender.getMaxSliceBytes()));
+    creditRequestNanos = context.getNanos();
+    link.callWithoutTimeout(
         Methods.ACQUIRE_CREDIT,
         CreditRequest.newBuilder()
-            .setApplicationId(applicationId)
+            .setApplicationId(sender.getServers().getApplicationId())
             .setByteCount(byteCount)
             .setRedirected(redirected)
             .build(),
         credit -> {
-          creditPending = false;
-          finishRequest(stallDeadline);
+          creditRequestNanos = 0;
+          setGrant(0, true);
           if (credit.getCreditId() != 0 && link.getConnection() == connection) {
-            List<Slice.Copy> batch = link.isWritable() ? takeBatch(byteCount) : List.of();
-            if (batch.isEmpty()) {
-              returnCredit(credit.getCreditId());
-            } else {
-              sendPush(connection, batch, credit.getCreditId());
-            }
+            useCredit(credit.getCreditId(), byteCount);
           }
+          sender.scheduleSend(this);
         },
         failure -> {
-          creditPending = false;
-          finishRequest(stallDeadline);
-          onRequestFailed(connection, takeQueuedCopies(), failure);
+          creditRequestNanos = 0;
+          List<Copy> copies = List.copyOf(queuedCopies);
+          copies.forEach(this::remove);
+          failCopies(connection, copies, failure);
         });
   }
 
-  /**
-   * Frees the space of a credit whose copies have moved elsewhere, with a push of no slices. If
-   * that fails, the credit expires.
-   */
-  private void returnCredit(long creditId) {
-    link.call(
-        Methods.PUSH,
-        PushRequest.newBuilder().setApplicationId(applicationId).setCreditId(creditId).build(),
-        response -> {},
-        failure -> {});
+  /** A push without slices returns a credit whose copies have moved. If that fails, it expires. */
+  private void useCredit(long creditId, int byteCount) {
+    List<Copy> batch = link.isWritable() ? takeBatch(byteCount) : List.of();
+    if (batch.isEmpty()) {
+      link.call(
+          Methods.PUSH,
+          newRequest(creditId).build(),
+          response -> setGrant(0, response.getCongested()),
+          failure -> {});
+    } else {
+      sendPush(batch, creditId);
+    }
   }
 
-  private void sendPush(RpcConnection connection, List<Slice.Copy> batch, long creditId) {
-    boolean sync = batch.get(0).sync;
-    PushRequest.Builder request =
-        PushRequest.newBuilder()
-            .setApplicationId(applicationId)
-            .setSync(sync)
-            .setRedirected(redirected)
-            .setCreditId(creditId);
+  private PushRequest.Builder newRequest(long creditId) {
+    return PushRequest.newBuilder()
+        .setApplicationId(sender.getServers().getApplicationId())
+        .setRedirected(redirected)
+        .setCreditId(creditId);
+  }
+
+  private void sendPush(List<Copy> batch, long creditId) {
+    RpcConnection connection = link.getConnection();
+    PushRequest.Builder request = newRequest(creditId).setSync(batch.get(0).sync);
     ByteBuf[] parts = new ByteBuf[batch.size()];
-    long nowNanos = context.getNanos();
     for (int index = 0; index < parts.length; index++) {
-      Slice.Copy copy = batch.get(index);
-      copy.connection = connection;
-      copy.sendNanos = nowNanos;
-      if (creditId != 0 && copy.slice.waitCause == WaitCause.PUSH) {
-        copy.slice.waitCause = WaitCause.FLOW_CONTROL;
-      }
-      request.addSlices(
-          PushSlice.newBuilder()
-              .setPlacement(copy.placement)
-              .setByteCount(copy.slice.byteCount)
-              .setForwardServerId(
-                  copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId()));
-      parts[index] = copy.slice.blocks.retainedDuplicate();
+      Copy copy = batch.get(index);
+      request.addSlices(copy.slice.toMessage(copy));
+      parts[index] = copy.slice.startSending(copy, connection, creditId != 0);
     }
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
-    int byteCount = payload.readableBytes();
-    // A forwarded push may wait 2 s for another server, which says nothing about this one.
-    boolean forwarded = batch.stream().anyMatch(copy -> copy.forwardedCopy != null);
-    long stallDeadline = startRequest(latencies.getStallTimeout(sync || forwarded));
-    inFlightBytes += byteCount;
-    context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, byteCount);
+    Push push = sender.startPush(payload.readableBytes(), request.getSync());
+    pushes.add(push);
+    inFlightBytes += push.byteCount;
+    context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, push.byteCount);
     link.call(
         Methods.PUSH,
         request.build(),
         payload,
         ServerLink::discardPayload,
         response -> {
-          inFlightBytes -= byteCount;
-          acknowledgementNanos = context.getNanos();
-          if (!forwarded) {
-            latencies.recordLatency(link.getServerId(), sync, acknowledgementNanos - nowNanos);
-          }
-          link.recordAcceptedPush();
-          setCongested(response.getCongested());
-          finishRequest(stallDeadline);
-          listener.onAcknowledged(batch, response);
+          finishPush(push, true);
+          onAcknowledged(batch, response);
         },
         failure -> {
-          inFlightBytes -= byteCount;
-          finishRequest(stallDeadline);
+          finishPush(push, false);
           if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
-            setCongested(true);
-            batch.forEach(listener::onRefused);
+            setGrant(0, true);
+            batch.forEach(copy -> copy.slice.onRefused(copy));
           } else {
-            onRequestFailed(connection, batch, failure);
+            failCopies(connection, batch, failure);
           }
         });
   }
 
+  private void finishPush(Push push, boolean acknowledged) {
+    pushes.remove(push);
+    inFlightBytes -= push.byteCount;
+    sender.finishPush(push, acknowledged);
+    sender.scheduleSend(this);
+  }
+
+  private void onAcknowledged(List<Copy> batch, PushResponse response) {
+    acknowledgementNanos = context.getNanos();
+    // A server of 0.1.0 sends no grant, and only signals that its buffer is nearly full.
+    long defaultBytes =
+        response.getCongested() || response.getFilling() ? 0 : Limits.MAX_PUSH_BYTES;
+    setGrant(
+        response.hasGrantBytes() ? response.getGrantBytes() : defaultBytes,
+        response.getCongested());
+    for (int index : response.getDeletedSliceIndexesList()) {
+      batch.get(index).slice.failAttempt("the shuffle was deleted");
+    }
+    for (HotGroup hotGroup : response.getHotGroupsList()) {
+      batch.get(hotGroup.getSliceIndex()).slice.onHotGroup(hotGroup.getSplitLevel());
+    }
+    boolean[] forwarded = new boolean[batch.size()];
+    response.getForwardedSliceIndexesList().forEach(index -> forwarded[index] = true);
+    for (int index = 0; index < batch.size(); index++) {
+      batch.get(index).slice.onAcknowledged(batch.get(index), forwarded[index]);
+    }
+  }
+
+  private void failCopies(
+      @Nullable RpcConnection connection, List<Copy> copies, RpcException failure) {
+    if (failure.getCode() == ErrorCode.ERROR_CODE_SPLIT) {
+      link.recordSplit(connection, failure);
+    } else if (connection == link.getConnection() && !ServerLink.isPermanent(failure)) {
+      failureNanos = context.getNanos();
+      lastFailure = String.valueOf(failure.getMessage());
+      rememberDelay(Delay.OVERDUE);
+    }
+    copies.forEach(copy -> copy.slice.onFailed(copy, failure));
+  }
+
   /**
-   * Removes the first copy that fits, and those after it that also fit and need the same
-   * acknowledgement.
+   * Removes the first copy that fits in {@code maxBytes}, and those after it that also fit and need
+   * the same acknowledgement.
    */
-  private List<Slice.Copy> takeBatch(int maxBytes) {
-    List<Slice.Copy> batch = new ArrayList<>();
+  private List<Copy> takeBatch(long maxBytes) {
+    List<Copy> batch = new ArrayList<>();
     long byteCount = 0;
-    for (Slice.Copy copy : queuedCopies) {
-      if (batch.isEmpty() && copy.slice.byteCount > maxBytes) {
+    for (Copy copy : queuedCopies) {
+      if (batch.isEmpty() && copy.slice.getByteCount() > maxBytes) {
         continue;
       }
-      byteCount += copy.slice.byteCount;
+      byteCount += copy.slice.getByteCount();
       if (!batch.isEmpty()
           && (byteCount > maxBytes
               || copy.sync != batch.get(0).sync
@@ -308,36 +339,7 @@ final class PushQueue {
     return batch;
   }
 
-  private List<Slice.Copy> takeQueuedCopies() {
-    List<Slice.Copy> copies = List.copyOf(queuedCopies);
-    queuedCopies.clear();
-    queuedBytes = 0;
-    return copies;
-  }
-
-  private void onRequestFailed(
-      RpcConnection connection, List<Slice.Copy> copies, RpcException failure) {
-    if (!ServerLink.isPermanent(failure)) {
-      link.rejectPushes(connection, failure);
-    }
-    copies.forEach(copy -> listener.onFailed(copy, failure));
-  }
-
-  private void setCongested(boolean isCongested) {
-    congested = isCongested;
-    if (isCongested) {
-      congestionNanos = context.getNanos();
-    }
-  }
-
-  private long startRequest(Duration stallTimeout) {
-    long stallDeadline = context.getNanos() + stallTimeout.toNanos();
-    stallDeadlines.add(stallDeadline);
-    return stallDeadline;
-  }
-
-  private void finishRequest(long stallDeadline) {
-    stallDeadlines.rem(stallDeadline);
-    scheduleDrain();
+  private static Delay max(Delay first, Delay second) {
+    return first.isAtMost(second) ? second : first;
   }
 }

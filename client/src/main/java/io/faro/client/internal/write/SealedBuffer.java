@@ -7,9 +7,8 @@ import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
 /**
- * Sealed blocks of one attempt and one group, from which the {@link WriteWindow} takes slices. The
- * whole buffer counts as unsaved until its last slice has ended. Confined to the client's loop once
- * submitted.
+ * Sealed blocks of one attempt and one group, from which slices are taken. The whole buffer counts
+ * as unsaved until its last slice has ended. Confined to the client's loop once submitted.
  */
 final class SealedBuffer {
   final AttemptProgress attempt;
@@ -17,14 +16,15 @@ final class SealedBuffer {
   /** The group's placement at split level 0. */
   final GroupPlacement group;
 
+  final long submitNanos;
   private final ByteBuf blocks;
-  long progressNanos;
   private int sliceCount;
 
   SealedBuffer(AttemptProgress attempt, GroupPlacement group, ByteBuf blocks) {
     this.attempt = attempt;
     this.group = group;
     this.blocks = blocks;
+    this.submitNanos = attempt.getContext().getNanos();
     attempt.addUnsaved(blocks.capacity());
   }
 
@@ -32,8 +32,11 @@ final class SealedBuffer {
     return blocks.isReadable();
   }
 
-  /** Removes the next block, and those after it that fit in {@code maxBytes}. */
-  Slice takeSlice(int maxBytes) {
+  /**
+   * Removes the next block, and those after it that fit in {@code maxBytes}. The result is valid
+   * until the matching call of {@link #releaseBlocks}.
+   */
+  ByteBuf takeBlocks(int maxBytes) {
     int byteCount = blocks.readableBytes();
     if (byteCount > maxBytes) {
       ByteBuffer view = blocks.nioBuffer();
@@ -45,20 +48,22 @@ final class SealedBuffer {
       byteCount = endOffset;
     }
     sliceCount++;
-    return new Slice(this, blocks.readSlice(byteCount));
+    return blocks.readSlice(byteCount);
   }
 
   /** Drops the blocks that are in no slice yet. The attempt must have failed. */
   void dropBlocks() {
-    takeSlice(Integer.MAX_VALUE).release();
+    takeBlocks(Integer.MAX_VALUE);
+    releaseBlocks(WaitCause.PUSH, 0);
   }
 
-  void releaseSlice(WaitCause cause) {
+  /** Ends a slice that {@code cause} delayed at {@code serverId}, which is 0 if unknown. */
+  void releaseBlocks(WaitCause cause, int serverId) {
     int freedBytes = 0;
     if (--sliceCount == 0 && !hasBlocks()) {
       freedBytes = blocks.capacity();
       blocks.release();
     }
-    attempt.removeUnsaved(freedBytes, cause);
+    attempt.removeUnsaved(freedBytes, cause, serverId);
   }
 }

@@ -1,160 +1,480 @@
 package io.faro.client.internal.write;
 
+import io.faro.client.Replication;
 import io.faro.client.WaitCause;
 import io.faro.client.internal.connection.CandidateList;
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.client.internal.connection.ServerLink;
+import io.faro.client.internal.connection.ServerWatch;
+import io.faro.client.internal.write.Copy.State;
 import io.faro.core.Durability;
-import io.faro.core.placement.GroupPlacement;
-import io.faro.transport.proto.Placement;
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sealed blocks of one attempt and one group, which are routed and saved as a unit. Confined to the
- * client's loop.
+ * Saves some blocks of one attempt and one candidate list. They are saved when one server has
+ * acknowledged them from disk, or two independent servers from memory while both are alive. Every
+ * event ends in {@link #advance}, which makes all decisions. Confined to the client's loop.
  */
 final class Slice {
-  private static final Duration OVERDUE_AGE = Duration.ofMillis(1500);
-  private static final Duration OVERDUE_REDIRECT_AGE = Duration.ofSeconds(1);
+  /** More checksum failures than this are not caused by the network. */
+  private static final int MAX_CORRUPT_PUSHES = 5;
+
+  private final GroupQueue group;
+  private final PushSender sender;
+  private final ClientContext context;
+  private final CandidateList candidates;
+  private final SealedBuffer source;
+  private final ByteBuf blocks;
+  private final int byteCount;
+  private final long sequence;
+  private final long startNanos;
+  private final ServerWatch watch;
+  private final List<Copy> copies = new ArrayList<>(2);
+
+  /** The queues that a copy has left because they were late. */
+  private final List<PushQueue> bypassedQueues = new ArrayList<>(0);
+
+  private EventLoop.@Nullable Timer timer;
+  private long progressNanos;
+  private long acknowledgementNanos;
+  private WaitCause waitCause = WaitCause.PUSH;
+
+  /** The server that caused {@link #waitCause}. */
+  private int delayingServerId;
+
+  private long redirectStartNanos;
+
+  /** Whether a server has failed, which puts the copies ahead of ordinary ones. */
+  private boolean lostServer;
+
+  private int corruptPushCount;
+  private boolean done;
+
+  Slice(GroupQueue group, PushSender sender, SealedBuffer source, int maxBytes) {
+    this.group = group;
+    this.sender = sender;
+    this.context = sender.getServers().getContext();
+    this.candidates = group.getCandidates();
+    this.source = source;
+    this.blocks = source.takeBlocks(maxBytes);
+    this.byteCount = blocks.readableBytes();
+    this.sequence = sender.takeSequence();
+    this.startNanos = context.getNanos();
+    this.progressNanos = Math.max(source.submitNanos, group.getProgressNanos());
+    this.watch = new ServerWatch(context, this::advance);
+  }
+
+  int getByteCount() {
+    return byteCount;
+  }
+
+  long getSequence() {
+    return sequence;
+  }
+
+  boolean belongsTo(AttemptProgress attempt) {
+    return source.attempt == attempt;
+  }
+
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Returns the queues of the copies, or none while a copy has no server. */
+  List<PushQueue> listQueues() {
+    return countMissingCopies() > 0 && !done
+        ? List.of()
+        : copies.stream().map(copy -> copy.queue).toList();
+  }
+
+  PushSlice toMessage(Copy copy) {
+    return PushSlice.newBuilder()
+        .setPlacement(candidates.getMessage())
+        .setByteCount(byteCount)
+        .setForwardServerId(copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId())
+        .build();
+  }
+
+  /** Records that {@code copy} has left its queue, and returns a reference to the blocks. */
+  ByteBuf startSending(Copy copy, @Nullable RpcConnection connection, boolean usesCredit) {
+    copy.state = State.SENT;
+    copy.connection = connection;
+    copy.sendNanos = context.getNanos();
+    if (usesCredit && waitCause == WaitCause.PUSH) {
+      waitCause = WaitCause.FLOW_CONTROL;
+      delayingServerId = copy.link.getServerId();
+    }
+    return blocks.retainedDuplicate();
+  }
+
+  /** With {@code forwarded}, the server has also had the second copy acknowledged. */
+  void onAcknowledged(Copy copy, boolean forwarded) {
+    Copy forwardedCopy = copy.forwardedCopy;
+    copy.forwardedCopy = null;
+    recordAcknowledgement(copy);
+    if (forwarded && forwardedCopy != null && !done) {
+      // The forwarding server was alive after the second acknowledgement.
+      copies.add(forwardedCopy);
+      recordAcknowledgement(forwardedCopy);
+      finishSaved();
+    }
+    advance();
+  }
+
+  /** The server had no room for {@code copy}. */
+  void onRefused(Copy copy) {
+    if (!done) {
+      enqueue(copy);
+      advance();
+    }
+  }
+
+  void onFailed(Copy copy, RpcException failure) {
+    if (done) {
+      return;
+    }
+    copies.remove(copy);
+    if (ServerLink.isPermanent(failure)
+        || (failure.getCode() == ErrorCode.ERROR_CODE_CORRUPT_BLOCK
+            && ++corruptPushCount >= MAX_CORRUPT_PUSHES)) {
+      failAttempt(WriteFailure.ofRefusal(copy.link, failure));
+    } else {
+      recordLostServer(copy.link, copy.state == State.SENT ? copy.sendNanos : context.getNanos());
+      advance();
+    }
+  }
+
+  void onHotGroup(int splitLevel) {
+    group.raiseSplitLevel(source.group, splitLevel);
+  }
+
+  void failAttempt(String problem) {
+    failAttempt(new WriteFailure(problem, false));
+  }
+
+  /** Finishes the slice if it is saved or has failed, and otherwise queues the copies it needs. */
+  void advance() {
+    if (done) {
+      return;
+    }
+    if (source.attempt.hasFailed()) {
+      finish();
+      return;
+    }
+    removeLostCopies();
+    if (isSaved()) {
+      finishSaved();
+      return;
+    }
+    if (countMissingCopies() > 0) {
+      addMissingCopies();
+    }
+    if (context.hasElapsed(startNanos, ServerLink.CONNECT_WAIT) || copies.isEmpty()) {
+      replaceLateCopies();
+      watchSparesIfSilent();
+      checkTimeout();
+    }
+    if (!done) {
+      scheduleTimer();
+      group.scheduleAssignment();
+    }
+  }
+
+  private void removeLostCopies() {
+    for (int index = copies.size() - 1; index >= 0; index--) {
+      Copy copy = copies.get(index);
+      if (copy.isLost()) {
+        copies.remove(index);
+        copy.queue.remove(copy);
+        recordLostServer(copy.link, context.getNanos());
+      } else if (copy.state == State.ACKNOWLEDGED && copy.link.hasFailed()) {
+        // The acknowledgement ends with the connection, unless the slice is saved before.
+        recordLostServer(copy.link, context.getNanos());
+      }
+    }
+    for (PushQueue queue : bypassedQueues) {
+      if (queue.getLink().hasFailed()) {
+        recordLostServer(queue.getLink(), context.getNanos());
+      }
+    }
+  }
+
+  private boolean isSaved() {
+    return countMissingCopies(
+            copy -> copy.state == State.ACKNOWLEDGED && (copy.sync || !needsConfirmation(copy)))
+        == 0;
+  }
 
   /**
    * An idle connection outlives a server that lost power. So an acknowledgement counts only if its
-   * server has answered at most this long before the second one, which is shorter than any restart
-   * and repair.
+   * server has answered at most one ping interval before the latest one, which is shorter than any
+   * restart and repair. Otherwise the watch has a ping under way.
    */
-  private static final Duration MAX_ACKNOWLEDGEMENT_SILENCE = Duration.ofMillis(250);
-
-  final AttemptProgress attempt;
-
-  /** The group's placement at split level 0. */
-  final GroupPlacement group;
-
-  final ByteBuf blocks;
-  final int byteCount;
-  private final SealedBuffer source;
-
-  /** The copies that are queued, sent or acknowledged. */
-  final List<Copy> copies = new ArrayList<>(2);
-
-  /** The servers that have acknowledged a copy, or whose queue a copy has left. */
-  final List<ServerLink> earlierLinks = new ArrayList<>(2);
-
-  GroupPlacement placement;
-  WaitCause waitCause = WaitCause.PUSH;
-  long assignmentNanos;
-  long progressNanos;
-  long acknowledgementNanos;
-  long redirectStartNanos;
-  int corruptPushCount;
-  boolean metFillingServer;
-  boolean hedged;
-  boolean done;
-
-  Slice(SealedBuffer source, ByteBuf blocks) {
-    this.source = source;
-    this.attempt = source.attempt;
-    this.group = source.group;
-    this.placement = source.group;
-    this.progressNanos = source.progressNanos;
-    this.blocks = blocks;
-    this.byteCount = blocks.readableBytes();
+  private boolean needsConfirmation(Copy copy) {
+    return acknowledgementNanos - copy.link.getLastResponseNanos()
+        > ServerLink.PING_INTERVAL.toNanos();
   }
 
-  /** Gives up the slice's share of its buffer. */
-  void release() {
-    source.releaseSlice(waitCause);
+  private boolean usesDisk() {
+    return candidates.getPlacement().durability() == Durability.DISK;
   }
 
-  int getRequiredCopyCount() {
-    return group.durability() == Durability.DISK ? 1 : 2;
+  private int countMissingCopies() {
+    return countMissingCopies(copy -> true);
   }
 
-  /** Returns whether every other copy is acknowledged. */
-  boolean awaitsOnly(Copy copy) {
-    return copies.stream().allMatch(other -> other == copy || other.acknowledged);
-  }
-
-  boolean hasSyncCopy() {
+  /** Returns how many copies are needed in addition to those that match {@code filter}. */
+  private int countMissingCopies(Predicate<Copy> filter) {
+    List<Copy> matches = new ArrayList<>(2);
     for (Copy copy : copies) {
-      if (copy.sync) {
-        return true;
+      if (filter.test(copy)) {
+        if (copy.sync
+            || copy.forwardedCopy != null
+            || matches.stream().anyMatch(other -> other.link.isIndependentOf(copy.link))) {
+          return 0;
+        }
+        matches.add(copy);
       }
     }
-    return false;
+    return usesDisk() || !matches.isEmpty() ? 1 : 2;
   }
 
-  /** Returns whether a copy on {@code link} would be independent of every other copy. */
-  boolean acceptsCopyOn(ServerLink link) {
-    for (Copy copy : copies) {
-      if (!copy.link.getMember().isIndependentOf(link.getMember())) {
-        return false;
+  private void addMissingCopies() {
+    CopySelector selector = newSelector(copies);
+    boolean sync = usesDisk();
+    // After two ping intervals, the watch has renewed all evidence.
+    boolean awaitsRechecks = !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
+    List<Copy> newCopies = new ArrayList<>(2);
+    for (int count = countMissingCopies(); count > 0; count--) {
+      int index = selector.claimCandidate(awaitsRechecks);
+      if (index == CopySelector.NONE) {
+        // At most one domain is available, so one of its servers must acknowledge from disk.
+        index = sync ? CopySelector.NONE : selector.findAnyCandidate();
+        newCopies = index == CopySelector.NONE ? List.of() : List.of(newCopy(index, true));
+        break;
+      }
+      if (candidates.getLink(index).isWritable()) {
+        newCopies.add(newCopy(index, sync));
       }
     }
-    return true;
+    if (context.settings().replication() == Replication.SERVER
+        && newCopies.size() == 2
+        && newCopies.stream().allMatch(copy -> copy.queue.getDelay() == Delay.NONE)) {
+      newCopies.get(0).forwardedCopy = newCopies.remove(1);
+    }
+    newCopies.forEach(this::addCopy);
+    ServerLink failedLink = selector.getFailedLink();
+    if (countMissingCopies() > 0 && failedLink != null) {
+      recordLostServer(failedLink, context.getNanos());
+    }
   }
 
-  /** Returns whether the slice has lost one of its servers, at {@link #redirectStartNanos}. */
-  boolean isRedirected() {
-    return waitCause == WaitCause.WRITE_REDIRECT;
+  /** Moves each late copy that is still queued, and hedges the others. */
+  private void replaceLateCopies() {
+    for (int index = copies.size() - 1; index >= 0; index--) {
+      Copy copy = copies.get(index);
+      if (copy.state == State.QUEUED) {
+        // Late pushes may have left the send limit.
+        sender.scheduleSend(copy.queue);
+      }
+      if (!isTimely(copy) && countMissingCopies(this::isTimely) > 0) {
+        replaceCopy(copy);
+      }
+    }
   }
 
-  /** Returns whether the slice may use more than three servers, to meet its limit of 5 s. */
-  boolean isOverdue(long nowNanos) {
-    return isRedirected()
-        ? nowNanos - redirectStartNanos >= OVERDUE_REDIRECT_AGE.toNanos()
-        : nowNanos - assignmentNanos >= OVERDUE_AGE.toNanos();
+  private boolean isTimely(Copy copy) {
+    return getDelay(copy) == Delay.NONE;
   }
 
-  /** The slice on its way to one server, or acknowledged by it. */
-  static final class Copy {
-    final Slice slice;
-    final ServerLink link;
-    final Placement placement;
-    final int candidateIndex;
-    final boolean sync;
+  private Delay getDelay(Copy copy) {
+    return switch (copy.state) {
+      case QUEUED -> copy.queue.getDelay();
+      case SENT -> sender.classifyDelay(copy.sendNanos, copy.sync);
+      case ACKNOWLEDGED ->
+          needsConfirmation(copy) ? sender.classifyDelay(acknowledgementNanos, false) : Delay.NONE;
+    };
+  }
 
-    /** The connection that carried the push; null while the copy is queued. */
-    @Nullable RpcConnection connection;
-
-    /** The second copy, if this copy's server is asked to forward it. It is not in any queue. */
-    @Nullable Copy forwardedCopy;
-
-    /** The copy's position in every queue that it enters; 0 until the first. */
-    long sequence;
-
-    long sendNanos;
-    boolean acknowledged;
-
-    /** Which of its server's two queues has the copy, or sent it. */
-    boolean redirected;
-
-    Copy(Slice slice, CandidateList candidates, int candidateIndex, boolean sync) {
-      this.slice = slice;
-      this.link = candidates.getLink(candidateIndex);
-      this.placement = candidates.getMessage();
-      this.candidateIndex = candidateIndex;
-      this.sync = sync;
+  private void replaceCopy(Copy copy) {
+    if (copy.forwardedCopy != null) {
+      addCopy(copy.forwardedCopy);
+      copy.forwardedCopy = null;
     }
-
-    /** Returns whether the copy's server must answer again before its acknowledgement counts. */
-    boolean needsConfirmation() {
-      return slice.acknowledgementNanos - link.getLastResponseNanos()
-          > MAX_ACKNOWLEDGEMENT_SILENCE.toNanos();
+    Delay delay =
+        copy.state == State.QUEUED && !lostServer
+            ? copy.queue.getDelay()
+            : sender.classifyDelay(lostServer ? redirectStartNanos : startNanos, copy.sync);
+    if (copy.state != State.QUEUED
+        && delay != Delay.OVERDUE
+        && countMissingCopies(this::isTimely) > 1) {
+      // If both servers are late, the client is probably the slow part.
+      return;
     }
-
-    boolean isQueued() {
-      return connection == null;
+    int index =
+        newSelector(copies.stream().filter(this::isTimely).toList())
+            .claimReplacement(delay, copies);
+    if (index == CopySelector.NONE) {
+      return;
     }
-
-    /**
-     * Returns whether the copy was acknowledged from the memory of a server that may have crashed.
-     */
-    boolean isStale() {
-      return acknowledged && !sync && (connection == null || !connection.isOpen());
+    if (copy.state == State.QUEUED) {
+      copies.remove(copy);
+      copy.queue.remove(copy);
+      if (!bypassedQueues.contains(copy.queue)) {
+        bypassedQueues.add(copy.queue);
+      }
+    } else if (sender.tryStartHedge(copy)) {
+      recordRedirect(copy.link, copy.sendNanos);
+    } else {
+      return;
     }
+    addCopy(newCopy(index, copy.sync));
+  }
+
+  /** Lets the silence timeouts of several unreachable servers run at the same time. */
+  private void watchSparesIfSilent() {
+    if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD) && watch.hasSilentServer()) {
+      for (int index = 0; index < candidates.getSpareLimit(); index++) {
+        watch.add(candidates.getLink(index));
+      }
+    }
+  }
+
+  /** The slice makes progress while every server that it waits for acknowledges other slices. */
+  private void checkTimeout() {
+    copies.stream()
+        .filter(copy -> copy.state != State.ACKNOWLEDGED)
+        .mapToLong(copy -> copy.queue.getAcknowledgementNanos())
+        .min()
+        .ifPresent(nanos -> progressNanos = Math.max(progressNanos, nanos));
+    WriteFailure failure = WriteFailure.findTimeout(sender, candidates, progressNanos);
+    if (failure != null) {
+      failAttempt(failure);
+    }
+  }
+
+  /** A delay is noticed within a quarter of the slice's age, and at most one ping interval. */
+  private void scheduleTimer() {
+    if (timer == null) {
+      long delayNanos =
+          Math.min(
+              ServerLink.PING_INTERVAL.toNanos(),
+              Math.max(ServerLink.CONNECT_WAIT.toNanos(), (context.getNanos() - startNanos) / 4));
+      timer =
+          context
+              .loop()
+              .schedule(
+                  Duration.ofNanos(delayNanos),
+                  () -> {
+                    timer = null;
+                    advance();
+                  });
+    }
+  }
+
+  private CopySelector newSelector(List<Copy> keptCopies) {
+    return new CopySelector(
+        candidates, link -> sender.getQueue(link, lostServer), watch, keptCopies);
+  }
+
+  private Copy newCopy(int candidateIndex, boolean sync) {
+    ServerLink link = candidates.getLink(candidateIndex);
+    return new Copy(this, link, candidateIndex, sync, sender.getQueue(link, lostServer));
+  }
+
+  private void addCopy(Copy copy) {
+    copies.add(copy);
+    enqueue(copy);
+  }
+
+  private void enqueue(Copy copy) {
+    copy.state = State.QUEUED;
+    copy.queue = sender.getQueue(copy.link, lostServer);
+    copy.queue.add(copy);
+  }
+
+  private void recordAcknowledgement(Copy copy) {
+    copy.state = State.ACKNOWLEDGED;
+    acknowledgementNanos = Math.max(acknowledgementNanos, copy.link.getLastResponseNanos());
+    delayingServerId = waitCause == WaitCause.PUSH ? copy.link.getServerId() : delayingServerId;
+    context
+        .listener()
+        .onBlocksAcknowledged(
+            sender.getServers().getApplicationId(),
+            candidates.getPlacement(),
+            copy.link.getServerId(),
+            byteCount);
+  }
+
+  private void recordRedirect(ServerLink link, long sinceNanos) {
+    if (waitCause != WaitCause.WRITE_REDIRECT) {
+      waitCause = WaitCause.WRITE_REDIRECT;
+      delayingServerId = link.getServerId();
+      redirectStartNanos = sinceNanos;
+    }
+  }
+
+  private void recordLostServer(ServerLink link, long sinceNanos) {
+    recordRedirect(link, sinceNanos);
+    if (!lostServer) {
+      lostServer = true;
+      for (Copy copy : copies) {
+        if (copy.state == State.QUEUED) {
+          copy.queue.remove(copy);
+          enqueue(copy);
+        }
+      }
+    }
+  }
+
+  private void finishSaved() {
+    for (Copy copy : copies) {
+      if (copy.state == State.ACKNOWLEDGED) {
+        source.attempt.addLocation(candidates.getPlacement().splitLevel(), copy.candidateIndex);
+        if (copy.sync && candidates.getPlacement().durability() == Durability.REPLICATED) {
+          context.metrics().add(ClientMetrics.Counter.SINGLE_COPY_SLICES, 1);
+        }
+      } else if (copy.state == State.SENT && !isTimely(copy)) {
+        sender.recordHedgeWin(this);
+        copy.queue.recordBypass();
+      }
+    }
+    bypassedQueues.forEach(PushQueue::recordBypass);
+    progressNanos = context.getNanos();
+    if (waitCause == WaitCause.WRITE_REDIRECT) {
+      context.metrics().recordWriteRedirect(progressNanos - redirectStartNanos);
+      context.listener().onWriteRedirected(Duration.ofNanos(progressNanos - redirectStartNanos));
+    }
+    finish();
+  }
+
+  private void failAttempt(WriteFailure failure) {
+    if (!done) {
+      source.attempt.fail(failure);
+      finish();
+      group.dropAttempt(source.attempt);
+    }
+  }
+
+  private void finish() {
+    done = true;
+    watch.close();
+    if (timer != null) {
+      timer.cancel();
+    }
+    copies.forEach(copy -> copy.queue.remove(copy));
+    group.removeSlice(this);
+    source.releaseBlocks(waitCause, delayingServerId);
   }
 }

@@ -10,9 +10,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class WriteWindowTest extends ClientTestBase {
+/** How much a writer assigns to servers, and what the other blocks wait for. */
+class GrantTest extends ClientTestBase {
   @Test
-  void redirectsOneWindowOfABacklogAndSavesTheRestWhenThereIsSpace() {
+  void redirectsOneSliceOfABacklogAndSavesTheRestWhenThereIsSpace() {
     startCluster(4);
     servers.forEach(ScriptedServer::admitOnlyRedirectedPushes);
     List<CompletableFuture<MapCommit>> backlog = startAttempts(0, 10);
@@ -30,7 +31,7 @@ class WriteWindowTest extends ClientTestBase {
   }
 
   @Test
-  void growsWithSavedBytesAndShrinksWithTime() {
+  void sendsOneSliceOnceAGrantHasExpired() {
     startCluster(3);
     startAttempts(0, 10).forEach(commit -> await(commit, SECOND));
     assertThat(measureUnacknowledgedBytes(10)).isGreaterThan(3L * MAX_PUSH_BYTES);
@@ -40,16 +41,24 @@ class WriteWindowTest extends ClientTestBase {
   }
 
   @Test
-  void growsLessWhileAServerIsFilling() {
+  void keepsToTheSmallerGrantOfTwoServers() {
     startCluster(3);
-    startAttempts(0, 2).forEach(commit -> await(commit, SECOND));
-    long ordinaryBytes = measureUnacknowledgedBytes(10);
-    scheduler.runFor(Duration.ofSeconds(10));
+    startAttempts(0, 10).forEach(commit -> await(commit, SECOND));
+    getServer(1).pushHandler = request -> PushResponse.newBuilder().setGrantBytes(1 << 20).build();
+    getServer(2).pushHandler = request -> PushResponse.newBuilder().setGrantBytes(3000).build();
+    commitAttempt(10, 1);
 
+    assertThat(measureUnacknowledgedBytes(20)).isBetween(3000L, 3000L + MAX_PUSH_BYTES / 2);
+  }
+
+  @Test
+  void sendsOneSliceToAFillingServerThatSendsNoGrant() {
+    startCluster(3);
+    startAttempts(0, 10).forEach(commit -> await(commit, SECOND));
     getServer(2).pushHandler = request -> PushResponse.newBuilder().setFilling(true).build();
-    startAttempts(20, 2).forEach(commit -> await(commit, SECOND));
+    commitAttempt(10, 1);
 
-    assertThat(measureUnacknowledgedBytes(30)).isLessThan(ordinaryBytes * 3 / 4);
+    assertThat(measureUnacknowledgedBytes(20)).isBetween(1L, MAX_PUSH_BYTES / 2L);
   }
 
   @Test

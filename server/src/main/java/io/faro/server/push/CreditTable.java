@@ -1,37 +1,37 @@
-package io.faro.server.flow;
+package io.faro.server.push;
 
-import io.faro.core.runtime.Platform;
-import io.faro.server.flow.MemoryBudget.Reservation;
+import io.faro.server.push.PushAdmission.Reservation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reservations that were granted to writers and are not yet used by a push. Thread-safe. */
-public final class CreditTable {
+final class CreditTable {
   private record Credit(long sessionId, Reservation reservation, long grantNanos) {}
 
-  private final Platform platform;
+  private final LongSupplier nanoClock;
   private final Duration lifetime;
   private final Map<Long, Credit> creditsById = new LinkedHashMap<>();
   private long lastCreditId;
 
-  public CreditTable(Platform platform, Duration lifetime) {
-    this.platform = platform;
+  CreditTable(LongSupplier nanoClock, Duration lifetime) {
+    this.nanoClock = nanoClock;
     this.lifetime = lifetime;
   }
 
   /** Takes ownership of {@code reservation}, and returns the positive id of its credit. */
-  public synchronized long grant(long sessionId, Reservation reservation) {
-    creditsById.put(++lastCreditId, new Credit(sessionId, reservation, platform.getNanoTime()));
+  synchronized long grant(long sessionId, Reservation reservation) {
+    creditsById.put(++lastCreditId, new Credit(sessionId, reservation, nanoClock.getAsLong()));
     return lastCreditId;
   }
 
   /** Hands over a credit's reservation; null if it has expired or is of another session. */
-  public synchronized @Nullable Reservation redeem(long sessionId, long creditId) {
+  synchronized @Nullable Reservation redeem(long sessionId, long creditId) {
     Credit credit = creditsById.get(creditId);
     if (credit == null || credit.sessionId != sessionId) {
       return null;
@@ -41,12 +41,12 @@ public final class CreditTable {
   }
 
   /** Releases the credits that are older than their lifetime, and returns their count. */
-  public int releaseExpired() {
-    long nowNanos = platform.getNanoTime();
+  int releaseExpired() {
+    long nowNanos = nanoClock.getAsLong();
     return releaseIf(credit -> nowNanos - credit.grantNanos >= lifetime.toNanos());
   }
 
-  public void releaseAll() {
+  void releaseAll() {
     releaseIf(credit -> true);
   }
 

@@ -1,0 +1,53 @@
+package io.faro.client.internal.write;
+
+import io.faro.client.internal.connection.ServerLink;
+import io.faro.transport.rpc.RpcConnection;
+import org.jspecify.annotations.Nullable;
+
+/** A slice on its way to one server, or acknowledged by it. Only its {@link Slice} changes it. */
+final class Copy {
+  enum State {
+    QUEUED,
+    SENT,
+    ACKNOWLEDGED
+  }
+
+  final Slice slice;
+  final ServerLink link;
+  final int candidateIndex;
+
+  /** Whether the server acknowledges from disk. */
+  final boolean sync;
+
+  State state = State.QUEUED;
+
+  /** The queue that has the copy, or sent it. */
+  PushQueue queue;
+
+  /** The connection that carried the push, which stands for the server's incarnation. */
+  @Nullable RpcConnection connection;
+
+  long sendNanos;
+
+  /** The second copy, if this copy's server is asked to forward it. It is in no queue. */
+  @Nullable Copy forwardedCopy;
+
+  Copy(Slice slice, ServerLink link, int candidateIndex, boolean sync, PushQueue queue) {
+    this.slice = slice;
+    this.link = link;
+    this.candidateIndex = candidateIndex;
+    this.sync = sync;
+    this.queue = queue;
+  }
+
+  /**
+   * Returns whether the copy cannot be sent, or is in the memory of a server that may have died.
+   */
+  boolean isLost() {
+    return switch (state) {
+      case QUEUED -> !link.isWritable();
+      case SENT -> false;
+      case ACKNOWLEDGED -> !sync && (connection == null || !connection.isOpen());
+    };
+  }
+}

@@ -1,0 +1,174 @@
+package io.faro.client.internal.write;
+
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.HedgePolicy;
+import io.faro.client.internal.connection.ServerLink;
+import io.faro.client.internal.connection.ServerTable;
+import io.faro.core.block.BlockFormat;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Set;
+
+/**
+ * Owns an application's {@link PushQueue}s, and sends from them within the {@link SendLimit}:
+ * redirected slices first, then the oldest. Confined to the client's loop.
+ */
+final class PushSender {
+  /** A group commit may take 0.5 s, so the latency of a disk acknowledgement is divided by this. */
+  private static final int SYNC_LATENCY_DIVISOR = 4;
+
+  /** At least 1.5 s, as for a silent server, which leaves time to meet the redirect's 5 s. */
+  private static final int OVERDUE_FACTOR = 3;
+
+  /** A slice is the turn of a writer at a full server, so it has at most two full blocks. */
+  private static final int MAX_SLICE_BYTES =
+      2 * (BlockFormat.HEADER_BYTES + GroupBuffer.MAX_PAYLOAD_BYTES);
+
+  private static final Comparator<PushQueue> SEND_ORDER =
+      Comparator.comparing((PushQueue queue) -> !queue.isForRedirects())
+          .thenComparingLong(PushQueue::getFirstSequence);
+
+  private record QueueKey(ServerLink link, boolean redirected) {}
+
+  /** A push in flight. */
+  static final class Push {
+    final int byteCount;
+    final boolean sync;
+    final long startNanos;
+    final long inFlightBytes;
+
+    private Push(int byteCount, boolean sync, long startNanos, long inFlightBytes) {
+      this.byteCount = byteCount;
+      this.sync = sync;
+      this.startNanos = startNanos;
+      this.inFlightBytes = inFlightBytes;
+    }
+  }
+
+  private final ServerTable servers;
+  private final ClientContext context;
+  private final int maxSliceBytes;
+  private final SendLimit limit;
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final Map<QueueKey, PushQueue> queues = new HashMap<>();
+  private final Set<PushQueue> waitingQueues = new LinkedHashSet<>();
+
+  /** Late pushes leave this set, so that a stalled server does not block the others. */
+  private final Set<Push> countedPushes = new LinkedHashSet<>();
+
+  private long countedBytes;
+  private long lastSequence;
+  private boolean sendScheduled;
+
+  PushSender(ServerTable servers) {
+    this.servers = servers;
+    this.context = servers.getContext();
+    this.maxSliceBytes = Math.min(MAX_SLICE_BYTES, context.settings().maxPushBytes() / 2);
+    this.limit = new SendLimit(maxSliceBytes);
+  }
+
+  ServerTable getServers() {
+    return servers;
+  }
+
+  SendLimit getLimit() {
+    return limit;
+  }
+
+  int getMaxSliceBytes() {
+    return maxSliceBytes;
+  }
+
+  long takeSequence() {
+    return ++lastSequence;
+  }
+
+  PushQueue getQueue(ServerLink link, boolean redirected) {
+    return queues.computeIfAbsent(
+        new QueueKey(link, redirected), key -> new PushQueue(this, link, redirected));
+  }
+
+  Delay classifyDelay(long startNanos, boolean sync) {
+    long ageNanos = computeAgeNanos(startNanos, sync);
+    long hedgeDelayNanos = hedgePolicy.getDelay().toNanos();
+    if (ageNanos < hedgeDelayNanos) {
+      return Delay.NONE;
+    }
+    return ageNanos < OVERDUE_FACTOR * hedgeDelayNanos ? Delay.LATE : Delay.OVERDUE;
+  }
+
+  /** Charges a duplicate of the late {@code copy} to the hedge budget, if that allows it. */
+  boolean tryStartHedge(Copy copy) {
+    return hedgePolicy.tryStartHedge(
+        copy.slice.getByteCount(), computeAgeNanos(copy.sendNanos, copy.sync));
+  }
+
+  void recordHedgeWin(Slice slice) {
+    hedgePolicy.recordWin(slice.getByteCount());
+  }
+
+  /** Sends from {@code queue} in a later task, which batches the copies queued until then. */
+  void scheduleSend(PushQueue queue) {
+    waitingQueues.add(queue);
+    if (!sendScheduled) {
+      sendScheduled = true;
+      context.loop().execute(this::sendPushes);
+    }
+  }
+
+  Push startPush(int byteCount, boolean sync) {
+    countedBytes += byteCount;
+    Push push = new Push(byteCount, sync, context.getNanos(), countedBytes);
+    countedPushes.add(push);
+    return push;
+  }
+
+  void finishPush(Push push, boolean acknowledged) {
+    countedBytes -= countedPushes.remove(push) ? push.byteCount : 0;
+    if (acknowledged) {
+      long latencyNanos = computeAgeNanos(push.startNanos, push.sync);
+      hedgePolicy.recordResponse(push.byteCount, latencyNanos);
+      limit.recordAcknowledgement(push.byteCount, latencyNanos, push.inFlightBytes);
+    }
+  }
+
+  private void sendPushes() {
+    sendScheduled = false;
+    waitingQueues.removeIf(queue -> !queue.prepareSend());
+    if (waitingQueues.isEmpty() || !hasRoom()) {
+      return;
+    }
+    PriorityQueue<PushQueue> readyQueues = new PriorityQueue<>(SEND_ORDER);
+    readyQueues.addAll(waitingQueues);
+    while (!readyQueues.isEmpty() && hasRoom()) {
+      PushQueue queue = readyQueues.remove();
+      queue.sendBatch();
+      if (queue.prepareSend()) {
+        readyQueues.add(queue);
+      } else {
+        waitingQueues.remove(queue);
+      }
+    }
+  }
+
+  private boolean hasRoom() {
+    for (Iterator<Push> pushes = countedPushes.iterator();
+        countedBytes >= limit.getBytes() && pushes.hasNext(); ) {
+      Push push = pushes.next();
+      if (classifyDelay(push.startNanos, push.sync) == Delay.NONE) {
+        return false;
+      }
+      pushes.remove();
+      countedBytes -= push.byteCount;
+    }
+    return true;
+  }
+
+  private long computeAgeNanos(long startNanos, boolean sync) {
+    return (context.getNanos() - startNanos) / (sync ? SYNC_LATENCY_DIVISOR : 1);
+  }
+}

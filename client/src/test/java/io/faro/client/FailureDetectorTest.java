@@ -1,0 +1,82 @@
+package io.faro.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ServerLink;
+import io.faro.client.internal.connection.ServerLink.State;
+import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.connection.ServerWatch;
+import io.faro.transport.auth.Principal;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The states of server 1's link, as a watch sees them. */
+class FailureDetectorTest extends ClientTestBase {
+  private final List<State> states = new ArrayList<>(List.of(State.CONNECTING));
+  private ServerLink link;
+  private ServerWatch watch;
+
+  @BeforeEach
+  void watchServer() {
+    startCluster(2);
+    ClientContext context =
+        ClientContext.create(
+            clientProcess,
+            clientHost,
+            clientProcess.newEventLoop("detector"),
+            getSettings(),
+            new ClientListener() {});
+    ServerTable table =
+        new ServerTable(context, keyRing.issue(Principal.ofApplication(APPLICATION_ID)));
+    table.updateClusterMap(handle);
+    link = table.getCandidates(handle.getPlacement(0)).getLink(0);
+    watch = new ServerWatch(context, this::recordState);
+    watch.add(link);
+    scheduler.runFor(SECOND);
+  }
+
+  @Test
+  void followsAPlannedRestart() {
+    getServer(1).drain();
+    scheduler.runFor(SECOND);
+    getServer(1).stop();
+    scheduler.runFor(Duration.ofSeconds(90));
+    getServer(1).start();
+    scheduler.runFor(Duration.ofMillis(350));
+
+    assertThat(states)
+        .containsExactly(State.CONNECTING, State.UP, State.DRAINING, State.DOWN, State.UP);
+  }
+
+  @Test
+  void detectsASilentServerWithoutARequest() {
+    isolateServer(1);
+    scheduler.runFor(Duration.ofMillis(800));
+    assertThat(link.getState()).isEqualTo(State.UP);
+    assertThat(link.isResponsive()).isFalse();
+
+    scheduler.runFor(SECOND);
+    assertThat(states).endsWith(State.DOWN);
+  }
+
+  @Test
+  void stopsPingingWhenTheWatchIsClosed() {
+    watch.close();
+    scheduler.runFor(SECOND);
+    long responseNanos = link.getLastResponseNanos();
+
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(link.getLastResponseNanos()).isEqualTo(responseNanos);
+  }
+
+  private void recordState() {
+    if (link.getState() != states.get(states.size() - 1)) {
+      states.add(link.getState());
+    }
+  }
+}

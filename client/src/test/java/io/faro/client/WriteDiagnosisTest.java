@@ -1,0 +1,48 @@
+package io.faro.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** What a writer tells its caller and the operator about a write that fails or waits. */
+class WriteDiagnosisTest extends ClientTestBase {
+  @Test
+  void failsPromptlyWhenTheDisksOfAllServersAreFull() {
+    startCluster(6);
+    commitAttempt(0, 100);
+    servers.forEach(ScriptedServer::fillDisks);
+
+    assertThat(
+            awaitFailure(startAttempt(1, 3000), Duration.ofSeconds(4), OutOfSpaceException.class))
+        .hasMessageContainingAll("the disks of all servers are full", "server1:1: disks full");
+  }
+
+  @Test
+  void waitsForARestartingServerWhileTheDisksOfTheOthersAreFull() {
+    startCluster(4);
+    servers.subList(0, 3).forEach(ScriptedServer::fillDisks);
+    getServer(4).stop();
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofSeconds(90));
+
+    getServer(4).start();
+
+    await(commit, SECOND);
+    assertThat(listHolderIds()).containsExactly(4);
+  }
+
+  @Test
+  void reportsTheWaitForAPausedServerUnderItsId() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    getServer(2).pause();
+    await(startAttempt(1, 100), SECOND);
+    scheduler.runFor(Duration.ofSeconds(6));
+
+    assertThat(servers.stream().flatMap(server -> server.reportedWaits.stream()))
+        .singleElement()
+        .satisfies(times -> assertThat(times.getMillisByServerIdOrThrow(2)).isGreaterThan(499));
+  }
+}

@@ -1,0 +1,280 @@
+package io.faro.server.push;
+
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which pushes get buffer space. Waiting requests are served by fair queuing, with equal
+ * bytes for each application, and redirects first. The last tenth of the buffer is a reserve, from
+ * which redirects and small applications borrow instead of waiting. Thread-safe.
+ */
+final class PushAdmission {
+  /** A wave takes 5% of the fleet, so half of this reserve holds what it redirects. */
+  private static final int RESERVE_DIVISOR = 10;
+
+  /** The dirty bytes of a small application, so that four fit in their half of the reserve. */
+  private static final int SMALL_APPLICATION_DIVISOR = 8;
+
+  /** Bounds the heap of the waiting requests to about 64 MiB. */
+  private static final int MAX_WAITER_COUNT = 1 << 17;
+
+  /** Each kind of push has its own queue. */
+  enum Kind {
+    /** The blocks have lost another server. */
+    REDIRECT,
+    ORDINARY,
+    /** A copy from another server. All of them together count as one application. */
+    REPAIR
+  }
+
+  private record FlowKey(Kind kind, long applicationId) {}
+
+  /** The waiting requests of one application and kind. */
+  private static final class Flow {
+    long lastFinishTag;
+    int waiterCount;
+  }
+
+  /** {@code finishTag} is the virtual time, in bytes for each flow, at which it is served. */
+  private record Waiter(
+      FlowKey key,
+      long applicationId,
+      long byteCount,
+      long finishTag,
+      long sequence,
+      BooleanSupplier isNeeded,
+      CompletableFuture<Reservation> result) {
+    boolean isRedirect() {
+      return key.kind() == Kind.REDIRECT;
+    }
+  }
+
+  private final LongSupplier freeBytes;
+  private final LongUnaryOperator dirtyBytesByApplication;
+  private final long reserveBytes;
+  private final Map<FlowKey, Flow> flows = new HashMap<>();
+  private final PriorityQueue<Waiter> waiters =
+      new PriorityQueue<>(
+          Comparator.comparing((Waiter waiter) -> !waiter.isRedirect())
+              .thenComparingLong(Waiter::finishTag)
+              .thenComparingLong(Waiter::sequence));
+
+  /** The finish tags of the redirect and of the other request that were served last. */
+  private long redirectTag;
+
+  private long ordinaryTag;
+  private long lastSequence;
+  private long reservedBytes;
+
+  /** The used part of the reserve. Each other admission repays its size, or half of freed space. */
+  private long borrowedBytes;
+
+  private boolean serving;
+
+  /** {@code freeBytes} gives the space that is not dirty, including this object's reservations. */
+  PushAdmission(
+      long capacityBytes, LongSupplier freeBytes, LongUnaryOperator dirtyBytesByApplication) {
+    this.freeBytes = freeBytes;
+    this.dirtyBytesByApplication = dirtyBytesByApplication;
+    this.reserveBytes = capacityBytes / RESERVE_DIVISOR;
+  }
+
+  /** Reserves space now, unless it is short or a waiting request has precedence. */
+  synchronized @Nullable Reservation tryReserve(long applicationId, long byteCount, Kind kind) {
+    long availableBytes = getAvailableBytes();
+    if (waiters.isEmpty() && byteCount <= subtractReserve(availableBytes)) {
+      return newReservation(applicationId, byteCount, false);
+    }
+    return byteCount <= getBorrowableBytes(applicationId, kind, availableBytes)
+        ? newReservation(applicationId, byteCount, true)
+        : null;
+  }
+
+  /** Returns the largest size for which {@link #tryReserve} would succeed. */
+  synchronized long getAdmissibleBytes(long applicationId, Kind kind) {
+    long availableBytes = getAvailableBytes();
+    long byteCount = waiters.isEmpty() ? subtractReserve(availableBytes) : 0;
+    return byteCount >= reserveBytes
+        ? byteCount
+        : Math.max(byteCount, getBorrowableBytes(applicationId, kind, availableBytes));
+  }
+
+  /**
+   * Reserves space once it is free. The future fails with {@code UNAVAILABLE} if the queue is full,
+   * or once {@code isNeeded} is false.
+   */
+  synchronized CompletableFuture<Reservation> reserve(
+      long applicationId, long byteCount, Kind kind, BooleanSupplier isNeeded) {
+    Reservation reservation = tryReserve(applicationId, byteCount, kind);
+    if (reservation != null) {
+      return CompletableFuture.completedFuture(reservation);
+    }
+    FlowKey key = new FlowKey(kind, kind == Kind.REPAIR ? 0 : applicationId);
+    Flow flow = flows.getOrDefault(key, new Flow());
+    if (flow.waiterCount >= MAX_WAITER_COUNT - waiters.size()) {
+      return CompletableFuture.failedFuture(
+          newUnavailableException(waiters.size() + " requests wait for buffer space"));
+    }
+    flows.put(key, flow);
+    flow.waiterCount++;
+    flow.lastFinishTag =
+        Math.max(flow.lastFinishTag, kind == Kind.REDIRECT ? redirectTag : ordinaryTag) + byteCount;
+    Waiter waiter =
+        new Waiter(
+            key,
+            applicationId,
+            byteCount,
+            flow.lastFinishTag,
+            ++lastSequence,
+            isNeeded,
+            new CompletableFuture<>());
+    waiters.add(waiter);
+    return waiter.result;
+  }
+
+  /** Serves the waiting requests that fit. Call it when the buffer has gained free space. */
+  void serveWaiters() {
+    synchronized (this) {
+      // A served request may release its reservation at once; the flag prevents recursion.
+      if (serving || waiters.isEmpty()) {
+        return;
+      }
+      serving = true;
+    }
+    while (true) {
+      Waiter waiter;
+      Reservation reservation;
+      synchronized (this) {
+        waiter = pollWaiter();
+        if (waiter == null) {
+          serving = false;
+          return;
+        }
+        reservation = newReservation(waiter.applicationId, waiter.byteCount, waiter.isRedirect());
+      }
+      waiter.result.complete(reservation);
+    }
+  }
+
+  /** Fails the requests that are no longer needed, and serves the others. */
+  void expireWaiters() {
+    failWaiters(false, newUnavailableException("no buffer space became free in time"));
+    serveWaiters();
+  }
+
+  void failAllWaiters(RpcException failure) {
+    failWaiters(true, failure);
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  synchronized int getWaiterCount() {
+    return waiters.size();
+  }
+
+  private long getAvailableBytes() {
+    return freeBytes.getAsLong() - reservedBytes;
+  }
+
+  private long subtractReserve(long availableBytes) {
+    return Math.max(0, availableBytes - (reserveBytes - borrowedBytes));
+  }
+
+  /** A redirect may take all free space, and a small application half of the reserve. */
+  private long getBorrowableBytes(long applicationId, Kind kind, long availableBytes) {
+    if (kind == Kind.REPAIR || (!waiters.isEmpty() && waiters.element().isRedirect())) {
+      return 0;
+    }
+    if (kind == Kind.REDIRECT) {
+      return availableBytes;
+    }
+    return dirtyBytesByApplication.applyAsLong(applicationId)
+            < reserveBytes / SMALL_APPLICATION_DIVISOR
+        ? Math.min(availableBytes, reserveBytes / 2 - borrowedBytes)
+        : 0;
+  }
+
+  private @Nullable Waiter pollWaiter() {
+    Waiter waiter = waiters.peek();
+    long availableBytes = getAvailableBytes();
+    if (waiter == null
+        || waiter.byteCount
+            > (waiter.isRedirect() ? availableBytes : subtractReserve(availableBytes))) {
+      return null;
+    }
+    waiters.remove();
+    removeFromFlow(waiter);
+    if (waiter.isRedirect()) {
+      redirectTag = waiter.finishTag;
+    } else {
+      ordinaryTag = waiter.finishTag;
+    }
+    return waiter;
+  }
+
+  private void failWaiters(boolean all, RpcException failure) {
+    List<Waiter> removed = new ArrayList<>();
+    synchronized (this) {
+      waiters.removeIf(waiter -> (all || !waiter.isNeeded.getAsBoolean()) && removed.add(waiter));
+      removed.forEach(this::removeFromFlow);
+    }
+    removed.forEach(waiter -> waiter.result.completeExceptionally(failure));
+  }
+
+  private void removeFromFlow(Waiter waiter) {
+    flows.computeIfPresent(waiter.key, (key, flow) -> --flow.waiterCount == 0 ? null : flow);
+  }
+
+  private Reservation newReservation(long applicationId, long byteCount, boolean borrows) {
+    reservedBytes += byteCount;
+    borrowedBytes =
+        borrows
+            ? Math.min(reserveBytes, borrowedBytes + byteCount)
+            : Math.max(0, borrowedBytes - byteCount);
+    return new Reservation(applicationId, byteCount);
+  }
+
+  private static RpcException newUnavailableException(String message) {
+    return new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, message);
+  }
+
+  /** Space that is set aside for one push. */
+  final class Reservation {
+    private final long applicationId;
+    private long byteCount;
+
+    private Reservation(long applicationId, long byteCount) {
+      this.applicationId = applicationId;
+      this.byteCount = byteCount;
+    }
+
+    /** Returns whether the reservation is of {@code ownerId} and has {@code neededBytes}. */
+    boolean covers(long ownerId, long neededBytes) {
+      synchronized (PushAdmission.this) {
+        return applicationId == ownerId && byteCount >= neededBytes;
+      }
+    }
+
+    /** Returns the space. Idempotent. */
+    void release() {
+      synchronized (PushAdmission.this) {
+        reservedBytes -= byteCount;
+        byteCount = 0;
+      }
+      serveWaiters();
+    }
+  }
+}

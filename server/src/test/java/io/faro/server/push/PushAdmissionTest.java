@@ -1,0 +1,183 @@
+package io.faro.server.push;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.Limits;
+import io.faro.server.push.PushAdmission.Kind;
+import io.faro.server.push.PushAdmission.Reservation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A buffer of 1,000 bytes, whose reserve is 100. An admitted push makes its bytes dirty at once.
+ */
+class PushAdmissionTest {
+  private static final long CAPACITY_BYTES = 1000;
+
+  private final Map<Long, Long> admittedBytesByApplication = new HashMap<>();
+  private long dirtyBytes;
+  private final PushAdmission admission =
+      new PushAdmission(
+          CAPACITY_BYTES,
+          () -> CAPACITY_BYTES - dirtyBytes,
+          applicationId -> admittedBytesByApplication.getOrDefault(applicationId, 0L));
+
+  @Test
+  void givesApplicationsEqualBytesWhateverTheirRequestCountsAndSizes() {
+    fillBuffer(1, 2, 3);
+    for (int index = 0; index < 10_000; index++) {
+      request(1, 5, Kind.ORDINARY);
+    }
+    for (int index = 0; index < 100; index++) {
+      request(2, 40, Kind.ORDINARY);
+      request(3, 10, Kind.ORDINARY);
+    }
+
+    flush(1800);
+
+    assertThat(admittedBytesByApplication.values())
+        .allSatisfy(byteCount -> assertThat(byteCount).isBetween(860L, 940L));
+  }
+
+  @Test
+  void keepsTheReserveForRedirectsAndHalfOfItForSmallApplications() {
+    fillBuffer(1);
+
+    assertThat(request(1, 1, Kind.ORDINARY)).isNotDone();
+    assertThat(request(2, 50, Kind.ORDINARY)).isCompleted();
+    assertThat(request(3, 5, Kind.ORDINARY)).isNotDone();
+    assertThat(request(1, 45, Kind.REDIRECT)).isCompleted();
+  }
+
+  @Test
+  void doesNotStarveALargeApplicationWithAStreamOfSmallOnes() {
+    fillBuffer(1);
+    CompletableFuture<Reservation> ofLarge = request(1, 20, Kind.ORDINARY);
+
+    for (long applicationId = 2; applicationId < 22; applicationId++) {
+      request(applicationId, 5, Kind.ORDINARY);
+      flush(5);
+    }
+
+    assertThat(ofLarge).isCompleted();
+  }
+
+  @Test
+  void leavesFreedSpaceToAWaitingRedirect() {
+    fillBuffer(1);
+    CompletableFuture<Reservation> ordinary = request(1, 1, Kind.ORDINARY);
+    CompletableFuture<Reservation> redirect = request(1, 150, Kind.REDIRECT);
+
+    flush(49);
+    assertThat(ordinary).isNotDone();
+    assertThat(admission.tryReserve(2, 1, Kind.ORDINARY)).isNull();
+
+    flush(2);
+    assertThat(redirect).isCompleted();
+    assertThat(ordinary).isCompleted();
+  }
+
+  @Test
+  void refillsTheReserveWithHalfOfTheFreedSpace() {
+    fillBuffer(1);
+    request(1, 80, Kind.REDIRECT);
+    for (int index = 0; index < 500; index++) {
+      request(1, 1, Kind.ORDINARY);
+    }
+    List<Long> dirtySamples = new ArrayList<>();
+
+    for (int round = 0; round < 3; round++) {
+      flush(80);
+      dirtySamples.add(dirtyBytes);
+    }
+
+    assertThat(dirtySamples).containsExactly(940L, 900L, 900L);
+  }
+
+  @Test
+  void countsTheRepairsOfAllApplicationsAsOneApplication() {
+    fillBuffer(1, 2, 3, 4);
+    List<CompletableFuture<Reservation>> repairs = new ArrayList<>();
+    List<CompletableFuture<Reservation>> writes = new ArrayList<>();
+    for (int index = 0; index < 20; index++) {
+      repairs.add(request(1 + index % 4, 10, Kind.REPAIR));
+    }
+    for (int index = 0; index < 20; index++) {
+      writes.add(request(1 + index % 4, 10, Kind.ORDINARY));
+    }
+
+    flush(100);
+
+    assertThat(repairs).filteredOn(CompletableFuture::isDone).hasSize(2);
+    assertThat(writes).filteredOn(CompletableFuture::isDone).hasSize(8);
+  }
+
+  @Test
+  void failsOnlyTheRequestsThatAreNoLongerNeeded() {
+    fillBuffer(1);
+    CompletableFuture<Reservation> abandoned = admission.reserve(1, 1, Kind.ORDINARY, () -> false);
+    CompletableFuture<Reservation> needed = request(1, 1, Kind.ORDINARY);
+
+    admission.expireWaiters();
+
+    assertThat(abandoned).isCompletedExceptionally();
+    assertThat(needed).isNotDone();
+  }
+
+  @Test
+  void redeemsACreditOnceForItsSessionOrExpiresIt() {
+    AtomicLong nanos = new AtomicLong();
+    CreditTable credits = new CreditTable(nanos::get, Limits.GRANT_LIFETIME);
+    long usedId = credits.grant(10, admission.tryReserve(1, 1, Kind.ORDINARY));
+    long unusedId = credits.grant(10, admission.tryReserve(1, 2, Kind.ORDINARY));
+
+    assertThat(credits.redeem(11, usedId)).isNull();
+    assertThat(credits.redeem(10, usedId)).isNotNull();
+    assertThat(credits.redeem(10, usedId)).isNull();
+    assertThat(credits.releaseExpired()).isZero();
+    nanos.set(Limits.GRANT_LIFETIME.toNanos());
+    assertThat(credits.releaseExpired()).isOne();
+    assertThat(credits.redeem(10, unusedId)).isNull();
+    assertThat(admission.getReservedBytes()).isOne();
+  }
+
+  @Test
+  void dividesGrantsAmongTheRecentConnections() {
+    GrantCalculator grants = new GrantCalculator();
+
+    assertThat(grants.computeGrant(1, 900, 0)).isEqualTo(450);
+    assertThat(grants.computeGrant(2, 900, 1)).isEqualTo(300);
+    assertThat(grants.computeGrant(1, 900, 2)).isEqualTo(300);
+    assertThat(grants.computeGrant(1, 900, Limits.GRANT_LIFETIME.toNanos() + 2)).isEqualTo(450);
+  }
+
+  private void fillBuffer(long... applicationIds) {
+    for (long applicationId : applicationIds) {
+      assertThat(request(applicationId, 900 / applicationIds.length, Kind.ORDINARY)).isCompleted();
+    }
+  }
+
+  private void flush(int byteCount) {
+    for (int index = 0; index < byteCount; index++) {
+      dirtyBytes--;
+      admission.serveWaiters();
+    }
+  }
+
+  private CompletableFuture<Reservation> request(long applicationId, long byteCount, Kind kind) {
+    CompletableFuture<Reservation> result =
+        admission.reserve(applicationId, byteCount, kind, () -> true);
+    result.thenAccept(
+        reservation -> {
+          dirtyBytes += byteCount;
+          admittedBytesByApplication.merge(applicationId, byteCount, Long::sum);
+          reservation.release();
+        });
+    return result;
+  }
+}
