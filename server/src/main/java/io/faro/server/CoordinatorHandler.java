@@ -62,7 +62,15 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
 
   @Override
   public RegisterServerRequest newRegistration() {
-    return RegisterServerRequest.newBuilder()
+    RegisterServerRequest.Builder request = RegisterServerRequest.newBuilder();
+    state
+        .store
+        .getRecoveryResult()
+        .mountPoints()
+        .forEach(
+            (directory, mountPoint) ->
+                request.putMountPoints(directory.toString(), mountPoint.toString()));
+    return request
         .setName(state.settings.name())
         .setClusterId(state.getIdentity().clusterId())
         .setServerId(state.getIdentity().serverId())
@@ -141,6 +149,12 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     LOG.error("Stopping, because the cluster has removed this server: {}", failure.getMessage());
     refusal = Futures.describeFailure(failure);
     drain.requestExit();
+  }
+
+  @Override
+  public void onRegistrationRejected(RpcException failure) {
+    // A server that is not ready has no identity and no blocks, so its start fails.
+    ready.completeExceptionally(failure);
   }
 
   /** Gives the hot group detector one sample. Call it once a heartbeat interval. */

@@ -37,6 +37,9 @@ final class CoordinatorLink {
 
     /** Its own cluster has removed or replaced this server. Nothing more is sent. */
     void onRefused(RpcException refusal);
+
+    /** The coordinators do not accept this server's registration. It is sent again. */
+    void onRegistrationRejected(RpcException failure);
   }
 
   private final EventLoop loop;
@@ -168,7 +171,8 @@ final class CoordinatorLink {
       String cause = failure.getError().getMessage();
       if (!cause.equals(loggedRefusal)) {
         loggedRefusal = cause;
-        LOG.error("The coordinators refuse this server, which keeps running: {}", cause);
+        LOG.error("The coordinators refuse this server: {}", cause);
+        handler.onRegistrationRejected(failure);
       }
     } else {
       // The call has already backed off for its whole timeout.

@@ -130,7 +130,9 @@ public final class ShuffleServer implements AutoCloseable {
     return state.incarnation;
   }
 
-  /** Completes when the server has an identity, and so answers reads. */
+  /**
+   * Completes when the server has an identity, and so answers reads. Fails if it is refused one.
+   */
   public CompletableFuture<Void> getReadyFuture() {
     return ready;
   }

@@ -99,6 +99,7 @@ final class TestCluster implements AutoCloseable {
             List.of(coordinator.getAddress()),
             StorageSettings.of(List.of(directory), BUFFER_BYTES));
     Platform nodePlatform = new SystemPlatform();
+    directory.toFile().mkdirs();
     ControlledFiles files = new ControlledFiles();
     ShuffleServer server =
         ShuffleServer.start(settings, nodePlatform, network, files, () -> keyRing, warmUp).join();

@@ -1,7 +1,9 @@
 package io.faro.storage;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What a store found when it opened.
@@ -9,6 +11,7 @@ import java.util.List;
  * @param recoveredIncarnation the incarnation that {@link BlockStore#stop} named, if its checkpoint
  *     and all its segments were found; otherwise 0, and blocks may be missing
  * @param problems missing disks and corrupt files, for the operator
+ * @param mountPoints the mount point of each data directory; its own path if it is absent
  */
 public record RecoveryResult(
     ServerIdentity identity,
@@ -16,4 +19,5 @@ public record RecoveryResult(
     long blockCount,
     long storedBytes,
     Duration duration,
-    List<String> problems) {}
+    List<String> problems,
+    Map<Path, Path> mountPoints) {}

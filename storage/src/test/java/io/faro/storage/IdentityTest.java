@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.storage.DiskStatus.State;
+import io.faro.storage.FaultyFileAccess.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,7 +63,7 @@ class IdentityTest extends StoreFixture {
     open();
     List<Block> expected = appendAttempts(SHUFFLE, 0, 50);
     stop(5);
-    Path unmounted = Files.move(secondDisk, root.resolve("unmounted"));
+    Path unmounted = unmount(secondDisk);
     RecoveryResult result = open();
     expected.addAll(appendAttempts(SHUFFLE, 50, 50));
     restart();
@@ -124,5 +125,117 @@ class IdentityTest extends StoreFixture {
     restart();
     assertThat(store.listDisks()).hasSize(1);
     assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void refusesToStartWithoutItsDirectoriesAndCreatesNone() throws IOException {
+    List<Block> expected = fillAssignedStore();
+    Path firstMoved = Files.move(firstDisk, root.resolve("first-moved"));
+    Path secondMoved = Files.move(secondDisk, root.resolve("second-moved"));
+
+    assertThatThrownBy(this::open).hasMessageContainingAll(firstDisk.toString(), "mount its disk");
+    assertThat(firstDisk).doesNotExist();
+
+    Files.move(firstMoved, firstDisk);
+    Files.move(secondMoved, secondDisk);
+    assertThat(open().recoveredIncarnation()).isEqualTo(5);
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void refusesToStartWithOneErasedAndOneAbsentDirectory() throws IOException {
+    fillAssignedStore();
+    erase(firstDisk);
+    Files.move(secondDisk, root.resolve("moved"));
+
+    assertThatThrownBy(this::open).hasMessageContainingAll(secondDisk.toString(), "mount its disk");
+  }
+
+  @Test
+  void doesNotAdoptAMountPointThatAnEarlierStartFormatted() throws IOException {
+    fillAssignedStore();
+    Path firstUnmounted = unmount(firstDisk);
+    unmount(secondDisk);
+    open();
+    crash();
+    copyDirectory(firstUnmounted, firstDisk);
+
+    open();
+
+    assertThat(getState(secondDisk)).isEqualTo(State.MISSING);
+    assertThat(locate(SHUFFLE).incomplete()).isTrue();
+  }
+
+  @Test
+  void flushesNothingToADiskThatIsUnmountedWhileItRuns() throws IOException {
+    open();
+    Path unmounted = unmount(secondDisk);
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 100);
+    stop(5);
+
+    copyDirectory(unmounted, secondDisk);
+    open();
+
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void keepsItsClusterWhenEveryIdentityFileIsCorrupt() throws IOException {
+    List<Block> expected = fillAssignedStore();
+    for (Path directory : directories) {
+      Files.writeString(directory.resolve("identity"), "not an identity");
+    }
+
+    assertThat(open().identity()).isEqualTo(IDENTITY);
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void refusesSegmentsOfAnUnknownCluster() throws IOException {
+    fillAssignedStore();
+    Path copy = Files.createDirectory(root.resolve("copy"));
+    for (Path segment : listSegments(firstDisk)) {
+      Files.copy(segment, copy.resolve(segment.getFileName()));
+    }
+    open();
+    assertThatThrownBy(() -> store.addDisk(copy).join()).hasMessageContaining("another cluster");
+    crash();
+
+    directories = List.of(copy);
+    assertThatThrownBy(this::open).hasMessageContaining("another cluster");
+  }
+
+  @Test
+  void writesNoBlockToADiskBeforeItsIdentity() {
+    open();
+    directories.forEach(directory -> files.setFault(directory, Fault.FULL));
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> store.assignIdentity(IDENTITY).join())
+          .hasMessageContaining("no disk is writable");
+    }
+    files.setFault(firstDisk, Fault.NONE);
+    store.assignIdentity(IDENTITY).join();
+
+    files.clearFaults();
+    waitUntil(() -> getState(secondDisk) == State.HEALTHY);
+    crash();
+
+    directories = List.of(secondDisk);
+    assertThat(open().identity()).isEqualTo(IDENTITY);
+  }
+
+  private List<Block> fillAssignedStore() {
+    open();
+    store.assignIdentity(IDENTITY).join();
+    List<Block> blocks = appendAttempts(SHUFFLE, 0, 50);
+    stop(5);
+    return blocks;
+  }
+
+  /** Leaves an empty directory in place of {@code directory}, and returns where its files are. */
+  private Path unmount(Path directory) throws IOException {
+    Path unmounted = Files.move(directory, root.resolve(directory.getFileName() + "-unmounted"));
+    Files.createDirectory(directory);
+    return unmounted;
   }
 }

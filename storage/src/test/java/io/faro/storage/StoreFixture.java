@@ -53,9 +53,9 @@ abstract class StoreFixture {
   private final List<SystemPlatform> platforms = new ArrayList<>();
 
   @BeforeEach
-  void chooseDirectories() {
-    firstDisk = root.resolve("first");
-    secondDisk = root.resolve("second");
+  void createDirectories() throws IOException {
+    firstDisk = Files.createDirectory(root.resolve("first"));
+    secondDisk = Files.createDirectory(root.resolve("second"));
     directories = List.of(firstDisk, secondDisk);
   }
 

@@ -11,6 +11,7 @@ import io.faro.testing.load.JobSpec;
 import io.faro.testing.load.ShuffleJob;
 import io.faro.testing.scenario.Report;
 import io.faro.testing.scenario.Scenario;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,9 @@ public final class LargeBufferScenario extends Scenario {
   }
 
   private BenchCluster openCluster() throws Exception {
+    if (peerDataDirectory != null) {
+      Files.createDirectories(peerDataDirectory);
+    }
     return clusterOptions.openCluster(
         spec -> {
           spec.serverCount(2).serverOption(1, "buffer-size", "2g");

@@ -103,6 +103,7 @@ final class StoreBenchmark implements BlockStore.Listener {
   }
 
   private void open(String phase) {
+    directories.forEach(directory -> directory.toFile().mkdirs());
     StorageSettings settings = StorageSettings.of(directories, bufferBytes);
     store =
         LocalBlockStore.open(

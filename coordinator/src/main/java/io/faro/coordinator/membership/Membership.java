@@ -275,6 +275,9 @@ public final class Membership {
     Checks.checkClusterId(
         "the server's data", request.getClusterId(), state.getCluster().getClusterId());
     checkNotRemoved(request.getServerId());
+    if (sameName != null) {
+      MountCheck.checkMounts(sameName.getRegistration(), request);
+    }
     ServerRecord sameId = state.findServer(request.getServerId());
     if (request.getServerId() != 0 && !Objects.equals(sameId, sameName)) {
       throw Checks.newPreconditionFailure(

@@ -31,6 +31,7 @@ final class FakeServer {
   Set<String> installedVersions = Set.of("1", "2");
   Set<String> unstartableVersions = Set.of();
   boolean supervised = true;
+  String mountPoint = "/mnt/disk";
   boolean silent;
   boolean writesCheckpoint = true;
   String drainFailure = "";
@@ -89,6 +90,7 @@ final class FakeServer {
   RegisterServerRequest.Builder newRegistration() {
     return RegisterServerRequest.newBuilder()
         .setName(name)
+        .putMountPoints("/mnt/disk", mountPoint)
         .setClusterId(serverId == 0 ? "" : "cluster")
         .setServerId(serverId)
         .setAddress(address)

@@ -48,6 +48,23 @@ class MembershipTest {
   }
 
   @Test
+  void serverWithEmptyDirectoriesIsRefusedUntilItsDisksAreMounted() {
+    int serverId = server.serverId;
+    server.crash();
+    server.serverId = 0;
+    server.mountPoint = "/";
+    server.start();
+    cluster.runSeconds(2);
+    assertThat(server.serverId).isZero();
+    assertThat(server.refusal).hasMessageContaining("/mnt/disk is not mounted");
+
+    server.mountPoint = "/mnt/disk";
+    server.start();
+    cluster.runSeconds(2);
+    assertThat(server.serverId).isEqualTo(serverId);
+  }
+
+  @Test
   void failoverPauseAndIsolationOfTheLeaderChangeNoStatus() {
     long mapVersion = cluster.getStatus().getMapVersion();
     server.silent = true;

@@ -2,20 +2,15 @@ package io.faro.storage.catalog;
 
 import io.faro.core.ShuffleKey;
 import io.faro.storage.disk.Disk;
+import io.faro.storage.format.FileNames;
 import java.nio.file.Path;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.LinkedHashSet;
-import java.util.OptionalLong;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only file of runs. Guarded by the store lock. */
 public final class Segment {
-  private static final String SUFFIX = ".segment";
-  private static final Pattern NAME = Pattern.compile("[0-9a-f]{16}" + Pattern.quote(SUFFIX));
-
   private final Disk disk;
   private final long id;
   private final Path file;
@@ -40,15 +35,8 @@ public final class Segment {
   public Segment(Disk disk, long id, @Nullable ShuffleKey owner) {
     this.disk = disk;
     this.id = id;
-    this.file = disk.directory.resolve(HexFormat.of().toHexDigits(id) + SUFFIX);
+    this.file = disk.directory.resolve(FileNames.formatSegmentName(id));
     this.owner = owner;
-  }
-
-  /** Returns the id of the segment named {@code fileName}, or nothing for any other file. */
-  public static OptionalLong parseId(String fileName) {
-    return NAME.matcher(fileName).matches()
-        ? OptionalLong.of(HexFormat.fromHexDigitsToLong(fileName, 0, 16))
-        : OptionalLong.empty();
   }
 
   public Disk getDisk() {

@@ -1,5 +1,7 @@
 package io.faro.storage.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.faro.storage.DiskStatus;
 import io.faro.storage.DiskStatus.State;
 import io.faro.storage.StorageSettings;
@@ -8,9 +10,12 @@ import io.faro.storage.file.FileAccess;
 import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
 import io.faro.storage.file.FileAccess.Space;
+import io.faro.storage.format.FileNames;
+import io.faro.storage.format.IdentityFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +26,6 @@ import org.slf4j.LoggerFactory;
 
 /** The health and space of one data directory. Guarded by the store lock. */
 public final class Disk {
-  static final String IDENTITY_FILE = "identity";
-
   private static final Logger LOG = LoggerFactory.getLogger(Disk.class);
   private static final String PROBE_FILE = "probe";
   private static final long LARGE_DISK_RESERVE_BYTES = 1 << 30;
@@ -67,6 +70,9 @@ public final class Disk {
   /** The directory is identified and recovered. */
   public boolean attached;
 
+  /** The identity file that the directory is known to have, together with its owner file. */
+  volatile @Nullable IdentityFile storedIdentity;
+
   public long storedBytes;
   public int segmentCount;
   public long writingBytes;
@@ -75,6 +81,8 @@ public final class Disk {
   private final StoreContext context;
   private final FileAccess files;
   private final Listener listener;
+  private volatile @Nullable IdentityFile expectedIdentity;
+  private volatile Path mountPoint;
   private volatile boolean failed;
   private volatile @Nullable Closeable directoryLock;
   private boolean hung;
@@ -89,6 +97,7 @@ public final class Disk {
     this.listener = listener;
     this.files = files;
     this.directory = directory;
+    this.mountPoint = directory;
     this.bandwidth = new BandwidthMeter(4L * context.settings.runBytes());
     this.io = new DiskIo(context.platform, files, directory, this::handleFailure);
   }
@@ -96,6 +105,10 @@ public final class Disk {
   /** Needs no lock. */
   public boolean isFailed() {
     return failed;
+  }
+
+  public Path getMountPoint() {
+    return mountPoint;
   }
 
   public boolean isHung() {
@@ -112,7 +125,7 @@ public final class Disk {
   }
 
   public boolean isWritable() {
-    return attached && !failed && !hung && !draining;
+    return attached && !failed && !hung && !draining && isBound();
   }
 
   /**
@@ -171,24 +184,40 @@ public final class Disk {
     if (hung) {
       listener.onHung(this);
     }
-    if (attached && !hung && !checking && (!failed || ++ticksSinceFailure % TICKS_PER_PROBE == 0)) {
+    boolean probeDue = (failed || !isBound()) && ++ticksSinceFailure % TICKS_PER_PROBE == 0;
+    if (attached && !hung && !checking && (probeDue || !failed)) {
       checking = true;
-      (failed
+      (probeDue
               ? probe().thenRun(() -> context.lock.run(this::markHealthy))
               : io.submitMaintenanceTask(this::refreshSpace))
           .whenComplete((ignored, failure) -> context.lock.run(() -> checking = false));
     }
   }
 
-  /** As {@link #probeWrites}, after checking that the disk is still mounted. */
+  /** As {@link #probeWrites}, after checking the identity file or writing one that is due. */
   public CompletableFuture<Void> probe() {
-    return io.submitMaintenanceTask(
-            () -> {
-              if (io.readFile(IDENTITY_FILE) == null) {
-                throw new IOException("the identity file is missing");
-              }
-            })
+    return io.submitMaintenanceTask(isBound() ? this::checkMounted : this::storeIdentity)
         .thenCompose(ignored -> probeWrites());
+  }
+
+  /**
+   * Fails the disk if its identity file is gone, because writes then reach the file system below
+   * its mount point. Blocks; call it with no lock held.
+   */
+  public void checkMounted() throws IOException {
+    try {
+      io.open(directory.resolve(FileNames.IDENTITY), Mode.READ).close();
+    } catch (NoSuchFileException e) {
+      IOException failure = new IOException("the identity file is missing", e);
+      handleFailure(failure, false);
+      throw failure;
+    }
+  }
+
+  /** Stores {@code identity}. If that fails, each later probe tries again. */
+  CompletableFuture<Void> writeIdentity(IdentityFile identity) {
+    expectedIdentity = identity;
+    return io.submitMaintenanceTask(this::storeIdentity);
   }
 
   /** Writes, syncs, reads and deletes a file. Needs no lock. */
@@ -213,8 +242,10 @@ public final class Disk {
   /** Blocks; call it with no lock held. It also replaces a lock from before a mount. */
   void lockDirectory() throws IOException {
     unlockDirectory();
+    storedIdentity = null;
     failed = false;
     directoryLock = io.lockDirectory();
+    mountPoint = files.findMountPoint(directory);
     refreshSpace();
   }
 
@@ -222,6 +253,29 @@ public final class Disk {
     attached = false;
     context.lock.defer(io.close());
     context.lock.defer(this::unlockDirectory);
+  }
+
+  /** Returns whether the directory names this disk and its owner, as it must before any block. */
+  private boolean isBound() {
+    IdentityFile stored = storedIdentity;
+    IdentityFile expected = expectedIdentity;
+    return stored != null
+        && expected != null
+        && stored.diskId() == expected.diskId()
+        && stored.getOwner().equals(expected.getOwner());
+  }
+
+  private void storeIdentity() throws IOException {
+    IdentityFile identity = requireNonNull(expectedIdentity);
+    if (identity.equals(storedIdentity)) {
+      return;
+    }
+    if (identity.isAssigned()) {
+      io.open(directory.resolve(FileNames.formatOwnerName(identity.getOwner())), Mode.WRITE)
+          .close();
+    }
+    io.replaceFile(FileNames.IDENTITY, identity.encode());
+    storedIdentity = identity;
   }
 
   private void unlockDirectory() {

@@ -8,11 +8,9 @@ import io.faro.storage.context.StorageFutures;
 import io.faro.storage.context.StoreContext;
 import io.faro.storage.file.DirectoryLockedException;
 import io.faro.storage.file.FileAccess;
-import io.faro.storage.format.CorruptDataException;
 import io.faro.storage.format.IdentityFile;
 import io.faro.storage.format.IdentityFile.DiskEntry;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,14 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The disks of a store and their identity files. Call it with the store lock held. */
 public final class DiskSet {
-  /**
-   * A locked directory.
-   *
-   * @param identity null if the identity file is absent or corrupt
-   * @param formatted the directory has an identity file, even a corrupt one
-   */
-  public record Inspection(Disk disk, @Nullable IdentityFile identity, boolean formatted) {}
-
   private final StoreContext context;
   private final FileAccess files;
   private final Disk.Listener listener;
@@ -154,20 +144,29 @@ public final class DiskSet {
         .thenApply(inspections -> context.lock.call(() -> identifyDisks(inspections, problems)));
   }
 
-  public CompletableFuture<Inspection> inspect(Disk disk) {
-    return disk.io.submit(disk.io.maintenance, () -> readIdentity(disk)).result();
+  /** Locks and reads a directory. With {@code create}, an absent one is created first. */
+  public CompletableFuture<Inspection> inspect(Disk disk, boolean create) {
+    return disk.io.submit(disk.io.maintenance, () -> Inspection.read(disk, create)).result();
   }
 
-  /** Gives an inspected disk its id. Throws if it belongs to another server or is a clone. */
+  /**
+   * Gives an inspected disk its id. Throws unless it is empty or this server's, or if it is a
+   * clone.
+   */
   public void adopt(Inspection inspection) {
-    IdentityFile file = inspection.identity;
-    Disk disk = inspection.disk;
+    IdentityFile file = inspection.identity();
+    Disk disk = inspection.disk();
+    inspection.owners().forEach(owner -> checkIdentity(owner, disk.directory.toString()));
     if (file == null) {
+      if (inspection.hasSegments() && inspection.owners().isEmpty()) {
+        throw new StorageException(
+            "data directory %s has segments but no readable identity, so they may be another cluster's; restore its identity file, or erase it"
+                .formatted(disk.directory));
+      }
       disk.id = context.platform.getRandom().nextLong();
       disk.identified = true;
       return;
     }
-    checkIdentity(new ServerIdentity(file.clusterId(), file.serverId()), disk.directory.toString());
     for (Disk other : disks) {
       if (!other.equals(disk) && other.identified && other.id == file.diskId()) {
         throw new StorageException(
@@ -186,9 +185,6 @@ public final class DiskSet {
   public CompletableFuture<Void> assignIdentity(ServerIdentity assigned) {
     if (assigned.clusterId().isEmpty()) {
       throw new IllegalArgumentException("clusterId is empty");
-    }
-    if (assigned.equals(identity)) {
-      return CompletableFuture.completedFuture(null);
     }
     checkIdentity(assigned, "the registration");
     return writeIdentities();
@@ -211,20 +207,18 @@ public final class DiskSet {
 
   /** Completes when each disk was tried. Fails if none has the new list. */
   public CompletableFuture<Void> writeIdentities() {
-    generation++;
-    List<DiskEntry> entries = listEntries();
-    List<CompletableFuture<Void>> writes = new ArrayList<>();
-    for (Disk disk : disks) {
-      if (disk.attached) {
-        ByteBuffer content =
-            new IdentityFile(
-                    identity.clusterId(), identity.serverId(), disk.id, generation, entries)
-                .encode();
-        writes.add(
-            disk.io.submitMaintenanceTask(() -> disk.io.replaceFile(Disk.IDENTITY_FILE, content)));
-      }
+    List<Disk> attached = disks.stream().filter(disk -> disk.attached).toList();
+    // An unchanged list keeps its generation, so that a restart writes nothing.
+    if (!attached.stream().allMatch(disk -> newIdentityFile(disk).equals(disk.storedIdentity))) {
+      generation++;
     }
-    return StorageFutures.requireAny(writes);
+    return StorageFutures.requireAny(
+        attached.stream().map(disk -> disk.writeIdentity(newIdentityFile(disk))).toList());
+  }
+
+  private IdentityFile newIdentityFile(Disk disk) {
+    return new IdentityFile(
+        identity.clusterId(), identity.serverId(), disk.id, generation, listEntries());
   }
 
   private List<DiskEntry> listEntries() {
@@ -252,7 +246,9 @@ public final class DiskSet {
   private CompletableFuture<List<Inspection>> inspectAll(
       List<Path> directories, List<String> problems) {
     return StorageFutures.collectSuccesses(
-        directories.stream().map(directory -> inspect(create(directory))).toList(),
+        directories.stream()
+            .map(directory -> inspect(create(directory), /* create= */ false))
+            .toList(),
         failure -> recordProblem(failure, problems));
   }
 
@@ -273,14 +269,15 @@ public final class DiskSet {
             });
   }
 
-  private List<Disk> identifyDisks(List<Inspection> inspections, List<String> problems) {
-    List<DiskEntry> entries = getLatestEntries(inspections);
+  private List<Disk> identifyDisks(List<Inspection> found, List<String> problems) {
+    List<DiskEntry> entries = getLatestEntries(found);
+    List<Inspection> inspections = ignoreStrayIdentities(found, entries);
     Set<Long> foundIds = new HashSet<>();
     for (Inspection inspection : inspections) {
-      if (inspection.identity != null) {
+      if (inspection.identity() != null) {
         adopt(inspection);
 
-        foundIds.add(inspection.disk.id);
+        foundIds.add(inspection.disk().id);
       }
     }
     for (Disk disk : disks) {
@@ -297,13 +294,14 @@ public final class DiskSet {
       disk.added = !context.settings.directories().contains(disk.directory);
     }
     for (Inspection inspection : inspections) {
-      Disk disk = inspection.disk;
+      Disk disk = inspection.disk();
       if (disk.identified) {
         continue;
       }
       if (disk.id == 0) {
         adopt(inspection);
-      } else if (inspection.formatted) {
+      } else if (inspection.formatted()) {
+        inspection.owners().forEach(owner -> checkIdentity(owner, disk.directory.toString()));
         disk.identified = true;
       } else if (!disk.draining) {
         problems.add(
@@ -311,29 +309,46 @@ public final class DiskSet {
                 .formatted(disk.directory));
       }
     }
+    // Without a registered server's list of disks, an unusable one may be the one with the blocks.
+    if ((entries.isEmpty() || identity.equals(ServerIdentity.UNASSIGNED))
+        && disks.stream().anyMatch(disk -> disk.id == 0)) {
+      throw new StorageException(
+          "a server without an identity needs all its data directories: " + problems);
+    }
     List.copyOf(disks).stream()
         .filter(disk -> !disk.identified && disk.added && disk.draining)
         .forEach(this::remove);
     return disks.stream().filter(disk -> disk.identified).toList();
   }
 
+  /** A start without the mounts leaves unassigned identity files below the mount points. */
+  private static List<Inspection> ignoreStrayIdentities(
+      List<Inspection> inspections, List<DiskEntry> entries) {
+    if (inspections.stream().allMatch(inspection -> inspection.owners().isEmpty())) {
+      return inspections;
+    }
+    return inspections.stream()
+        .map(
+            inspection -> {
+              IdentityFile file = inspection.identity();
+              return file != null
+                      && inspection.owners().isEmpty()
+                      && entries.stream().noneMatch(entry -> entry.diskId() == file.diskId())
+                  ? new Inspection(
+                      inspection.disk(), null, List.of(), false, inspection.hasSegments())
+                  : inspection;
+            })
+        .toList();
+  }
+
   private static List<DiskEntry> getLatestEntries(List<Inspection> inspections) {
     return inspections.stream()
         .map(Inspection::identity)
         .filter(Objects::nonNull)
-        .max(Comparator.comparingLong(IdentityFile::generation))
+        .max(
+            Comparator.comparing(IdentityFile::isAssigned)
+                .thenComparingLong(IdentityFile::generation))
         .map(IdentityFile::disks)
         .orElse(List.of());
-  }
-
-  private static Inspection readIdentity(Disk disk) throws IOException {
-    disk.lockDirectory();
-    ByteBuffer content = disk.io.readFile(Disk.IDENTITY_FILE);
-    try {
-      return new Inspection(
-          disk, content == null ? null : IdentityFile.decode(content), content != null);
-    } catch (CorruptDataException e) {
-      return new Inspection(disk, null, true);
-    }
   }
 }

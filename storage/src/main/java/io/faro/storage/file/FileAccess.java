@@ -60,6 +60,9 @@ public interface FileAccess {
 
   Space getSpace(Path directory) throws IOException;
 
+  /** Returns the mount point of the file system that holds {@code directory}, or the root. */
+  Path findMountPoint(Path directory) throws IOException;
+
   /**
    * Creates {@code directory} durably if needed, and locks it until the result is closed.
    *

@@ -45,6 +45,11 @@ public abstract class ForwardingFileAccess implements FileAccess {
   }
 
   @Override
+  public Path findMountPoint(Path directory) throws IOException {
+    return delegate.findMountPoint(directory);
+  }
+
+  @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     return delegate.lockDirectory(directory);
   }

@@ -1,5 +1,7 @@
 package io.faro.storage.file;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -29,6 +31,7 @@ import org.slf4j.LoggerFactory;
 /** The operating system's files. Only their owner can read the files that it creates. */
 public final class LocalFileAccess implements FileAccess {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFileAccess.class);
+  private static final Path MOUNT_TABLE = Path.of("/proc/self/mounts");
   private static final String LOCK_FILE = "lock";
   private static final int BOUNCE_BUFFER_BYTES = 1 << 20;
 
@@ -89,6 +92,23 @@ public final class LocalFileAccess implements FileAccess {
       fileStores.put(directory, store);
     }
     return new Space(store.getTotalSpace(), store.getUsableSpace());
+  }
+
+  @Override
+  public Path findMountPoint(Path directory) throws IOException {
+    Path realPath = directory.toRealPath();
+    List<String> mounts =
+        Files.exists(MOUNT_TABLE) ? Files.readAllLines(MOUNT_TABLE, ISO_8859_1) : List.of();
+    Set<String> mountPoints = new HashSet<>();
+    // The second field is the mount point, with octal escapes for white space and backslashes.
+    mounts.forEach(
+        line ->
+            mountPoints.add(
+                new String(line.split(" ", 3)[1].translateEscapes().getBytes(ISO_8859_1), UTF_8)));
+    while (realPath.getParent() != null && !mountPoints.contains(realPath.toString())) {
+      realPath = realPath.getParent();
+    }
+    return realPath;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.faro.storage.format;
 
+import io.faro.storage.ServerIdentity;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -16,6 +17,14 @@ public record IdentityFile(
 
   /** A disk of the server. {@code added} is set if it was added while the server ran. */
   public record DiskEntry(long diskId, String directory, boolean added, boolean draining) {}
+
+  public ServerIdentity getOwner() {
+    return new ServerIdentity(clusterId, serverId);
+  }
+
+  public boolean isAssigned() {
+    return !clusterId.isEmpty();
+  }
 
   public ByteBuffer encode() {
     int byteCount = 28 + MAX_BYTES_PER_CHAR * clusterId.length();

@@ -18,6 +18,7 @@ import io.faro.storage.file.FileAccess.OpenFile;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.format.Checkpoint.SegmentEntry;
 import io.faro.storage.format.CorruptDataException;
+import io.faro.storage.format.FileNames;
 import io.faro.storage.format.RunDescriptor;
 import io.faro.storage.format.SegmentScanner;
 import io.faro.storage.format.StoredRun;
@@ -26,7 +27,6 @@ import io.faro.storage.read.BlockLoader;
 import io.faro.storage.read.IndexSearch;
 import io.faro.storage.read.RunPartCache;
 import io.faro.storage.read.Selection;
-import io.faro.storage.write.Checkpointer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,7 +72,7 @@ final class DiskRecovery {
 
   private void readCheckpoint() {
     try {
-      ByteBuffer content = disk.io.readFile(Checkpointer.FILE);
+      ByteBuffer content = disk.io.readFile(FileNames.CHECKPOINT);
       if (content != null) {
         checkpoint = Checkpoint.decode(content);
       }
@@ -85,7 +85,7 @@ final class DiskRecovery {
     Map<Long, SegmentEntry> entries = new LinkedHashMap<>();
     checkpoint.segments().forEach(entry -> entries.put(entry.segmentId(), entry));
     for (String name : disk.io.list()) {
-      OptionalLong id = Segment.parseId(name);
+      OptionalLong id = FileNames.parseSegmentId(name);
       if (id.isPresent()) {
         SegmentEntry entry = entries.remove(id.getAsLong());
         readSegment(entry != null ? entry : new SegmentEntry(id.getAsLong(), 0, List.of()));

@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -79,7 +81,7 @@ public final class Recovery {
     adding = true;
     Disk disk = known != null ? known : disks.create(directory);
     return disks
-        .inspect(disk)
+        .inspect(disk, /* create= */ true)
         .thenAccept(inspection -> context.lock.run(() -> disks.adopt(inspection)))
         .thenCompose(ignored -> disk.probeWrites())
         .thenCompose(ignored -> readDisk(disk))
@@ -121,9 +123,13 @@ public final class Recovery {
     long blockCount = installRuns(found);
     long storedBytes = catalog.getStoredBytes();
     ServerIdentity identity = disks.getIdentity();
+    Map<Path, Path> mountPoints = new TreeMap<>();
+    disks.getDisks().forEach(disk -> mountPoints.put(disk.directory, disk.getMountPoint()));
     // A store whose disks are all full or read-only still starts, and serves reads.
-    return CompletableFuture.allOf(
-            disks.writeIdentities().exceptionally(failure -> null), checkpointer.tryWrite(0))
+    return disks
+        .writeIdentities()
+        .exceptionally(failure -> null)
+        .thenCompose(ignored -> context.lock.call(() -> checkpointer.tryWrite(0)))
         .thenApply(
             ignored ->
                 new RecoveryResult(
@@ -132,7 +138,8 @@ public final class Recovery {
                     blockCount,
                     storedBytes,
                     Duration.ofNanos(context.platform.getNanoTime() - startNanos),
-                    List.copyOf(problems)));
+                    List.copyOf(problems),
+                    mountPoints));
   }
 
   /** Returns the incarnation of the newest snapshot, if each of its disks has all its runs. */

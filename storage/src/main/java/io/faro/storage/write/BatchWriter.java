@@ -223,6 +223,7 @@ public final class BatchWriter {
       if (batch.startOffset == 0) {
         segment.getDisk().io.syncDirectory();
       }
+      segment.getDisk().checkMounted();
       // The next group commit's headers say the same, without a write that delays this one.
       if (batch.kind != WriteKind.SYNC) {
         writer.appendCommitRecord();

@@ -12,6 +12,7 @@ import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.format.Checkpoint.SegmentEntry;
 import io.faro.storage.format.Checkpoint.Watermark;
+import io.faro.storage.format.FileNames;
 import io.faro.storage.format.StoredRun;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,8 +25,6 @@ import org.slf4j.LoggerFactory;
  * crash that claim would suppress the repair of later blocks. Call it with the store lock held.
  */
 public final class Checkpointer {
-  public static final String FILE = "checkpoint";
-
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
   private final StoreContext context;
@@ -151,7 +150,8 @@ public final class Checkpointer {
               watermarks,
               segments.getSegments(disk).stream().map(Checkpointer::toEntry).toList());
       writes.add(
-          disk.io.submitMaintenanceTask(() -> disk.io.replaceFile(FILE, checkpoint.encode())));
+          disk.io.submitMaintenanceTask(
+              () -> disk.io.replaceFile(FileNames.CHECKPOINT, checkpoint.encode())));
     }
     pendingCount++;
     return StorageFutures.requireAny(writes)

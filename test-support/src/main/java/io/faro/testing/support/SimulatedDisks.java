@@ -192,6 +192,11 @@ public final class SimulatedDisks {
     }
 
     @Override
+    public Path findMountPoint(Path directory) {
+      return directory;
+    }
+
+    @Override
     public Closeable lockDirectory(Path directory) throws IOException {
       getDirectory(directory).checkReadable();
       return () -> {};

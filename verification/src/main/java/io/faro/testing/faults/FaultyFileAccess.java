@@ -1,6 +1,7 @@
 package io.faro.testing.faults;
 
 import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.ForwardingFileAccess;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -16,7 +17,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 
 /** Applies a {@link DiskFault} to the files of one server. Thread-safe. */
-final class FaultyFileAccess implements FileAccess {
+final class FaultyFileAccess extends ForwardingFileAccess {
   static final long SLOW_BYTES_PER_SECOND = 6 << 20;
 
   private static final Duration HANG_CHECK_INTERVAL = Duration.ofMillis(20);
@@ -34,6 +35,7 @@ final class FaultyFileAccess implements FileAccess {
   private volatile DiskFault fault = DiskFault.NONE;
 
   FaultyFileAccess(FileAccess delegate) {
+    super(delegate);
     this.delegate = delegate;
   }
 
