@@ -70,10 +70,21 @@ final class RemoteSpark implements AutoCloseable {
   CompletableFuture<?> submitApplication(Map<String, String> settings, Application application) {
     return submitCall(
         conf -> {
+          SharedApplication.stop();
           settings.forEach(conf::set);
           try (SparkSession session = SparkSession.builder().config(conf).getOrCreate()) {
             application.run(session, JavaSparkContext.fromSparkContext(session.sparkContext()));
           }
+          return true;
+        });
+  }
+
+  /** Runs in an application with two executor processes, which consecutive such calls share. */
+  CompletableFuture<?> submitToExecutors(Application application) {
+    return submitCall(
+        conf -> {
+          SparkSession session = SharedApplication.getOrStart(conf).newSession();
+          application.run(session, JavaSparkContext.fromSparkContext(session.sparkContext()));
           return true;
         });
   }

@@ -4,7 +4,6 @@ import static io.faro.jobs.Datasets.assertComplete;
 import static io.faro.jobs.Datasets.createIntegers;
 import static io.faro.jobs.Datasets.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,12 +21,10 @@ import org.junit.jupiter.api.Test;
 
 @ForEachSparkVersion
 class ServerFailureIT {
-  private final int majorVersion;
   private final SparkEnvironment environment;
   private final RemoteSpark spark;
 
   ServerFailureIT(int majorVersion, SparkEnvironment environment) throws IOException {
-    this.majorVersion = majorVersion;
     this.environment = environment;
     this.spark = environment.getSpark(majorVersion);
   }
@@ -75,7 +72,7 @@ class ServerFailureIT {
                   .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7, 0, 1, 2, 3, 4);
               assertThat(log.getFailures().get(0)).contains("DataLossException", "partition 0");
             });
-    eraseServersAtGate(gate, 1, job);
+    environment.eraseServersAtGate(gate, 1, job);
     job.join();
   }
 
@@ -97,12 +94,12 @@ class ServerFailureIT {
                   .asString()
                   .contains("DataLossException");
             });
-    eraseServersAtGate(gate, 2, job);
+    environment.eraseServersAtGate(gate, 2, job);
     job.join();
   }
 
   @Test
-  void nondeterministicPartitioningNeverGivesWrongAnswer() throws Exception {
+  void rerunsReducersOfNondeterministicPartitioning() throws Exception {
     Gate gate = new Gate(environment.createDirectory());
     CompletableFuture<?> job =
         spark.submitApplication(
@@ -128,12 +125,8 @@ class ServerFailureIT {
               Row counts = session.sql("SELECT count(*), count(DISTINCT value) FROM ids").first();
               assertThat(List.of(counts.getLong(0), counts.getLong(1))).containsOnly(80_000L);
             });
-    eraseServersAtGate(gate, 4, job);
-    if (majorVersion == 3) {
-      assertThatThrownBy(job::join).hasMessageContaining("is nondeterministic");
-    } else {
-      job.join();
-    }
+    environment.eraseServersAtGate(gate, 4, job);
+    job.join();
   }
 
   @Test
@@ -153,7 +146,7 @@ class ServerFailureIT {
               assertComplete(shuffle(integers, 1), 400);
               assertThat(log.getSuccessfulMapIndexes()).filteredOn(index -> index == 3).hasSize(2);
             });
-    eraseServersAtGate(gate, 1, job);
+    environment.eraseServersAtGate(gate, 1, job);
     job.join();
   }
 
@@ -196,13 +189,6 @@ class ServerFailureIT {
     }
     gate.open();
     job.join();
-  }
-
-  private void eraseServersAtGate(Gate gate, int taskCount, CompletableFuture<?> job)
-      throws Exception {
-    gate.awaitArrivals(taskCount, job);
-    environment.eraseServers();
-    gate.open();
   }
 
   private static int passGateIf(boolean condition, Gate gate, int key) throws Exception {

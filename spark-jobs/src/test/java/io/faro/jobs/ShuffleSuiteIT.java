@@ -22,6 +22,12 @@ class ShuffleSuiteIT {
           "SPARK-36206",
           "cannot find its local shuffle file if no execution of the stage and rerun shuffle");
 
+  /**
+   * It expects equal locations for attempts with different records. A location holds the digest.
+   */
+  private static final String CASE_WITHOUT_DIGEST =
+      "multiple simultaneous attempts for one task (SPARK-8029)";
+
   private final RemoteSpark spark;
 
   ShuffleSuiteIT(int majorVersion, SparkEnvironment environment) throws IOException {
@@ -35,20 +41,24 @@ class ShuffleSuiteIT {
   }
 
   private static boolean runSuite(SparkConf settings) {
+    SharedApplication.stop();
     FaroShuffleSuite.settings = settings;
     System.setProperty("spark.test.home", System.getenv("SPARK_HOME"));
+    List<String> names = new ArrayList<>();
+    new FaroShuffleSuite().testNames().iterator().foreach(names::add);
+    int caseCount = names.size();
+    names.removeIf(name -> EXCLUDED_CASES.stream().anyMatch(name::contains));
+    assertThat(names).hasSize(caseCount - EXCLUDED_CASES.size());
+    assertThat(names.remove(CASE_WITHOUT_DIGEST)).isTrue();
+    boolean passed = runCases(names);
+    settings.set("spark.faro.digest", "false");
+    return runCases(List.of(CASE_WITHOUT_DIGEST)) && passed;
+  }
+
+  private static boolean runCases(List<String> names) {
     List<String> arguments =
         new ArrayList<>(List.of("-eWD", "-s", FaroShuffleSuite.class.getName()));
-    int excludedCount = 0;
-    for (var names = new FaroShuffleSuite().testNames().iterator(); names.hasNext(); ) {
-      String name = names.next();
-      if (EXCLUDED_CASES.stream().anyMatch(name::contains)) {
-        excludedCount++;
-      } else {
-        arguments.addAll(List.of("-t", name));
-      }
-    }
-    assertThat(excludedCount).isEqualTo(EXCLUDED_CASES.size());
+    names.forEach(name -> arguments.addAll(List.of("-t", name)));
     return Runner.run(arguments.toArray(String[]::new));
   }
 

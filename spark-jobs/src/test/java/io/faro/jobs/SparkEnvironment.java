@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolver;
@@ -47,6 +48,10 @@ final class SparkEnvironment implements AutoCloseable {
     return sparkByVersion.get(majorVersion);
   }
 
+  LocalCluster getCluster() {
+    return cluster;
+  }
+
   Path createDirectory() throws IOException {
     return Files.createTempDirectory(directory.getPath(), null);
   }
@@ -72,6 +77,14 @@ final class SparkEnvironment implements AutoCloseable {
       server.eraseDataDirectories();
     }
     restartServers();
+  }
+
+  /** Erases the servers when {@code arrivalCount} threads wait at {@code gate}, then opens it. */
+  void eraseServersAtGate(Gate gate, int arrivalCount, Future<?> job)
+      throws IOException, InterruptedException {
+    gate.awaitArrivals(arrivalCount, job);
+    eraseServers();
+    gate.open();
   }
 
   @Override

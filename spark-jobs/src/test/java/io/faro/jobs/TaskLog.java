@@ -44,6 +44,15 @@ final class TaskLog extends SparkListener {
         .toList();
   }
 
+  /** Returns how many stage attempts had a failed task. */
+  long countFailedStageAttempts() throws TimeoutException {
+    return getTasks().stream()
+        .filter(task -> task.reason() instanceof TaskFailedReason)
+        .map(task -> List.of(task.stageId(), task.stageAttemptId()))
+        .distinct()
+        .count();
+  }
+
   List<String> getFailures() throws TimeoutException {
     return getTasks().stream()
         .filter(task -> task.reason() instanceof TaskFailedReason)

@@ -57,12 +57,14 @@ public final class FaroShuffleManager extends SortShuffleManager {
   }
 
   @Override
+  @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
   public <K, V, C> ShuffleHandle registerShuffle(
       int shuffleId, ShuffleDependency<K, V, C> dependency) {
     if (driver == null) {
       throw new IllegalStateException("the application is not registered with Faro");
     }
-    return driver.registerShuffle(shuffleId, dependency);
+    return driver.registerShuffle(
+        shuffleId, (ShuffleDependency<Object, Object, Object>) dependency);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.faro.client.ClientOptions;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.ConfigurationException;
 import io.faro.core.config.Option;
+import io.faro.spark.shuffle.PluginOptions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,7 +30,7 @@ final class SparkSettings {
       entries.put(entry._1(), entry._2());
     }
     try {
-      return Configuration.parse(entries, ClientOptions.ALL);
+      return Configuration.parse(entries, PluginOptions.ALL);
     } catch (ConfigurationException e) {
       throw new ConfigurationException("Invalid " + PREFIX + "* setting: " + e.getMessage(), e);
     }

@@ -8,6 +8,7 @@ import java.util.Objects;
 import org.apache.spark.Aggregator;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
+import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.MapStatus$;
 import org.apache.spark.serializer.Serializer;
@@ -15,11 +16,13 @@ import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.util.collection.ExternalSorter;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
+import scala.collection.Iterator;
+import scala.collection.Seq;
 import scala.math.Ordering;
 
 /**
- * The calls that Spark 4.1 changed when it added row checksums. The plugin is compiled against 3.5,
- * so it makes the newer calls through method handles.
+ * The calls that differ between Spark releases, most since 4.1 added row checksums. The plugin is
+ * compiled against 3.5, so it makes the newer calls through method handles.
  */
 public final class SparkVersions {
   private static final @Nullable Class<?> CHECKSUM = findChecksumClass();
@@ -60,13 +63,20 @@ public final class SparkVersions {
     }
   }
 
+  public static long aggregateRowChecksums(Object[] rowChecksums) {
+    try {
+      return CHECKSUM == null ? 0 : (long) Handles.AGGREGATE.invoke(rowChecksums);
+    } catch (Throwable e) {
+      throw propagateFailure(e);
+    }
+  }
+
   public static MapStatus createMapStatus(
-      BlockManagerId location, long[] partitionLengths, long mapId, Object[] rowChecksums) {
+      BlockManagerId location, long[] partitionLengths, long mapId, long checksum) {
     if (CHECKSUM == null) {
       return MapStatus$.MODULE$.apply(location, partitionLengths, mapId);
     }
     try {
-      long checksum = (long) Handles.AGGREGATE.invoke(rowChecksums);
       return (MapStatus)
           Handles.CREATE_STATUS.invoke(
               MapStatus$.MODULE$, location, partitionLengths, mapId, checksum);
@@ -90,6 +100,15 @@ public final class SparkVersions {
           Handles.CREATE_SORTER.invoke(
               context, aggregator, Option.empty(), ordering, serializer, noChecksums);
     } catch (Throwable e) {
+      throw propagateFailure(e);
+    }
+  }
+
+  /** The return type of {@code accumulators} differs between Scala 2.12 and 2.13. */
+  public static Iterator<?> iterateAccumulators(TaskMetrics metrics) {
+    try {
+      return ((Seq<?>) TaskMetrics.class.getMethod("accumulators").invoke(metrics)).iterator();
+    } catch (ReflectiveOperationException e) {
       throw propagateFailure(e);
     }
   }

@@ -10,7 +10,10 @@ import io.faro.client.ShuffleSpec;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
+import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.shuffle.PluginOptions;
+import io.faro.spark.shuffle.ReadDigest;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.ReloadingValue;
 import java.io.IOException;
@@ -23,6 +26,8 @@ import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.api.python.PairwiseRDD;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.util.Utils;
 import org.slf4j.Logger;
@@ -36,12 +41,16 @@ public final class FaroDriver {
 
   private final Application application;
   private final Durability durability;
-  private final LossRecovery lossRecovery;
+  private final boolean digestEnabled;
+  private final MapOutputTrackerMaster tracker;
+  private final ShuffleRegistry shuffles = new ShuffleRegistry();
 
-  private FaroDriver(Application application, Durability durability, LossRecovery lossRecovery) {
+  private FaroDriver(
+      Application application, Configuration options, MapOutputTrackerMaster tracker) {
     this.application = application;
-    this.durability = durability;
-    this.lossRecovery = lossRecovery;
+    this.durability = options.get(ClientOptions.DURABILITY);
+    this.digestEnabled = options.get(PluginOptions.DIGEST);
+    this.tracker = tracker;
   }
 
   /** Registers the application and starts to accept loss reports. */
@@ -67,29 +76,43 @@ public final class FaroDriver {
           e);
     }
     LOG.info("Registered as Faro application {}", application.getApplicationId());
-    LossRecovery lossRecovery =
-        new LossRecovery(client, (MapOutputTrackerMaster) env.mapOutputTracker());
-    LossEndpoint.start(env.rpcEnv(), lossRecovery);
-    return new FaroDriver(application, durability, lossRecovery);
+    MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) env.mapOutputTracker();
+    FaroDriver driver = new FaroDriver(application, options, tracker);
+    LossEndpoint.start(env.rpcEnv(), new LossRecovery(client, tracker, driver.shuffles));
+    return driver;
   }
 
-  public FaroShuffleHandle registerShuffle(int shuffleId, ShuffleDependency<?, ?, ?> dependency) {
+  public FaroShuffleHandle registerShuffle(
+      int shuffleId, ShuffleDependency<Object, Object, Object> dependency) {
     ShuffleSpec spec =
         ShuffleSpec.ofMapCount(
             shuffleId,
             dependency.partitioner().numPartitions(),
             dependency.rdd().getNumPartitions(),
             durability);
-    FaroShuffleHandle handle = new FaroShuffleHandle(application.registerShuffle(spec), dependency);
-    lossRecovery.addShuffle(handle);
-    return handle;
+    DriverShuffle shuffle =
+        new DriverShuffle(shuffleId, dependency, tracker, application.registerShuffle(spec));
+    shuffles.addShuffle(shuffle);
+    SparkContext context = dependency.rdd().context();
+    ReadConsistency consistency = new ReadConsistency(context.dagScheduler(), tracker, shuffles);
+    ReadDigest readDigest = new ReadDigest(shuffleId, read -> consistency.checkRead(shuffle, read));
+    context.register(readDigest);
+    return new FaroShuffleHandle(dependency, selectDigestMode(dependency), readDigest, shuffle);
+  }
+
+  private DigestMode selectDigestMode(ShuffleDependency<?, ?, ?> dependency) {
+    if (!digestEnabled) {
+      return DigestMode.NONE;
+    }
+    RDD<?> rdd = dependency.rdd();
+    return rdd instanceof PairwiseRDD ? DigestMode.PICKLED_ROWS : DigestMode.RECORDS;
   }
 
   /** Deletes what has been written so far. Spark SQL may compute the same shuffle again. */
   public void deleteShuffle(int shuffleId) {
     Option<SparkContext> context = SparkContext$.MODULE$.getActive();
     if (context.isDefined() && context.get().taskScheduler() instanceof TaskSchedulerImpl tasks) {
-      lossRecovery.findShuffle(shuffleId).ifPresent(FaroShuffleHandle::clearRequiredDigests);
+      shuffles.removeIfCollected(shuffleId);
       application.deleteShuffle(shuffleId, tasks.newTaskId());
     }
   }

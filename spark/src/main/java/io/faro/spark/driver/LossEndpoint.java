@@ -2,13 +2,14 @@ package io.faro.spark.driver;
 
 import io.faro.client.Blocking;
 import io.faro.client.MissingDataException;
+import io.faro.spark.shuffle.ReadDigest;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rpc.IsolatedThreadSafeRpcEndpoint;
@@ -29,7 +30,8 @@ public final class LossEndpoint implements IsolatedThreadSafeRpcEndpoint {
   private static final RpcTimeout REPLY_TIMEOUT =
       new RpcTimeout(Duration.create(5, TimeUnit.MINUTES), "Faro's loss report timeout");
 
-  private record LossReport(int shuffleId, List<Long> attemptIds) implements Serializable {}
+  private record LossReport(int shuffleId, Set<Long> attemptIds, Set<Integer> stageShuffleIds)
+      implements Serializable {}
 
   private final RpcEnv rpcEnv;
   private final LossRecovery recovery;
@@ -47,7 +49,10 @@ public final class LossEndpoint implements IsolatedThreadSafeRpcEndpoint {
   public static void reportLoss(MissingDataException loss, TaskContext context) throws IOException {
     SparkEnv env = SparkEnv.get();
     LossReport report =
-        new LossReport(loss.getShuffleId(), Arrays.stream(loss.getAttemptIds()).boxed().toList());
+        new LossReport(
+            loss.getShuffleId(),
+            Arrays.stream(loss.getAttemptIds()).boxed().collect(Collectors.toSet()),
+            ReadDigest.listShuffleIds(context));
     CompletableFuture<Object> reply = new CompletableFuture<>();
     RpcUtils.makeDriverRef(NAME, env.conf(), env.rpcEnv())
         .ask(report, REPLY_TIMEOUT, ClassTag$.MODULE$.Object())
@@ -73,7 +78,8 @@ public final class LossEndpoint implements IsolatedThreadSafeRpcEndpoint {
       @Override
       public BoxedUnit apply(Object message) {
         LossReport report = (LossReport) message;
-        recovery.unregisterLostMaps(report.shuffleId(), Set.copyOf(report.attemptIds()));
+        recovery.unregisterLostMaps(
+            report.shuffleId(), report.attemptIds(), report.stageShuffleIds());
         call.reply(true);
         return BoxedUnit.UNIT;
       }

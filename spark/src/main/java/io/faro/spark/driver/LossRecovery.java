@@ -5,32 +5,31 @@ import io.faro.client.FaroClient;
 import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.spark.compat.SparkVersions;
-import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
-import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.MapOutputTrackerMaster;
-import org.apache.spark.ShuffleStatus;
+import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.MapStatus;
+import org.apache.spark.util.ThreadUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import scala.Option;
 
 /**
  * Unregisters the map outputs that have lost blocks, so that Spark recomputes exactly those.
  *
- * <p>Spark aborts a stage after four failed attempts. So the first report starts a search of the
- * whole shuffle, which also finds the losses that no reader has reached yet.
+ * <p>Spark aborts a stage after four failed attempts. So the first report starts a search of all
+ * the stage's shuffles, which also finds the losses that no reader has reached yet.
  */
 final class LossRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LossRecovery.class);
@@ -42,62 +41,79 @@ final class LossRecovery {
 
   private static final int PAIRS_PER_REQUEST = 1 << 19;
 
+  private static final int MAX_CONCURRENT_SEARCHES = 8;
+
   private final FaroClient client;
   private final MapOutputTrackerMaster tracker;
+  private final ShuffleRegistry shuffles;
 
-  /** Weak, because Spark removes a shuffle when its dependency is garbage collected. */
-  private final Set<FaroShuffleHandle> shuffles = Collections.newSetFromMap(new WeakHashMap<>());
-
-  LossRecovery(FaroClient client, MapOutputTrackerMaster tracker) {
+  LossRecovery(FaroClient client, MapOutputTrackerMaster tracker, ShuffleRegistry shuffles) {
     this.client = client;
     this.tracker = tracker;
+    this.shuffles = shuffles;
   }
 
-  synchronized void addShuffle(FaroShuffleHandle handle) {
-    shuffles.add(handle);
+  /**
+   * Does nothing if none of {@code reportedAttemptIds} is still registered.
+   *
+   * @param stageShuffleIds the shuffles that the reporting stage reads or writes
+   */
+  void unregisterLostMaps(
+      int shuffleId, Set<Long> reportedAttemptIds, Set<Integer> stageShuffleIds) {
+    DriverShuffle reported = shuffles.findShuffle(shuffleId).orElse(null);
+    if (reported == null
+        || findMapIndexes(reported.copyStatuses(), reportedAttemptIds).length == 0) {
+      return;
+    }
+    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
+    ExecutorService executor =
+        ThreadUtils.newDaemonFixedThreadPool(MAX_CONCURRENT_SEARCHES, "faro-loss-search");
+    try {
+      CompletableFuture.allOf(
+              Stream.concat(Stream.of(shuffleId), stageShuffleIds.stream())
+                  .distinct()
+                  .flatMap(id -> shuffles.findShuffle(id).stream())
+                  .map(
+                      shuffle ->
+                          CompletableFuture.runAsync(
+                              () -> recoverShuffle(shuffle, reportedAttemptIds, deadlineNanos),
+                              executor))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    } finally {
+      executor.shutdown();
+    }
   }
 
-  synchronized Optional<FaroShuffleHandle> findShuffle(int shuffleId) {
-    return shuffles.stream().filter(handle -> handle.shuffleId() == shuffleId).findAny();
-  }
-
-  /** Does nothing if none of {@code reportedAttemptIds} is still registered. */
-  void unregisterLostMaps(int shuffleId, Set<Long> reportedAttemptIds) {
-    FaroShuffleHandle handle = findShuffle(shuffleId).orElse(null);
-    Option<ShuffleStatus> shuffleStatus = tracker.shuffleStatuses().get(shuffleId);
-    if (handle == null || shuffleStatus.isEmpty()) {
-      return;
-    }
-    MapStatus[] statuses = shuffleStatus.get().withMapStatuses(array -> array.clone());
-    if (findMapIndexes(statuses, reportedAttemptIds).length == 0) {
-      return;
-    }
-    RDD<?> rdd = handle.dependency().rdd();
-    boolean sparkRetriesReducers = SparkVersions.retriesOnChecksumMismatch(handle.dependency());
-    if (rdd.isBarrier()
-        || (rdd.outputDeterministicLevel().equals(DeterministicLevel.INDETERMINATE())
-            && !sparkRetriesReducers)) {
-      LOG.warn("Shuffle {} has lost blocks, and its maps can only run together", shuffleId);
-      tracker.unregisterAllMapAndMergeOutput(shuffleId);
-      return;
-    }
-
+  /** Attempt ids are unique in an application, so those of another shuffle match no map. */
+  private void recoverShuffle(
+      DriverShuffle shuffle, Set<Long> reportedAttemptIds, long deadlineNanos) {
+    MapStatus[] statuses = shuffle.copyStatuses();
     Set<Long> lostAttemptIds = new HashSet<>(reportedAttemptIds);
-    searchLostAttempts(handle.getClientHandle(), statuses, lostAttemptIds);
+    searchLostAttempts(shuffle.getClientHandle(), statuses, lostAttemptIds, deadlineNanos);
     int[] mapIndexes = findMapIndexes(statuses, lostAttemptIds);
+    if (mapIndexes.length == 0) {
+      return;
+    }
     LOG.warn(
         "Shuffle {} has lost blocks of {} of its {} maps",
-        shuffleId,
+        shuffle.getId(),
         mapIndexes.length,
         statuses.length);
-    if (!sparkRetriesReducers) {
-      for (int mapIndex : mapIndexes) {
-        handle.requireDigest(mapIndex, MapLocations.getDigest(statuses[mapIndex].location()));
-      }
+    if (mustRunMapsTogether(shuffle.getDependency())) {
+      shuffle.unregisterOutputs();
+      return;
     }
     for (int mapIndex : mapIndexes) {
-      tracker.unregisterMapOutput(shuffleId, mapIndex, statuses[mapIndex].location());
+      tracker.unregisterMapOutput(shuffle.getId(), mapIndex, statuses[mapIndex].location());
     }
+  }
+
+  private static boolean mustRunMapsTogether(ShuffleDependency<?, ?, ?> dependency) {
+    RDD<?> rdd = dependency.rdd();
+    return rdd.isBarrier()
+        || (rdd.outputDeterministicLevel().equals(DeterministicLevel.INDETERMINATE())
+            && !SparkVersions.retriesOnChecksumMismatch(dependency));
   }
 
   private static int[] findMapIndexes(MapStatus[] statuses, Set<Long> attemptIds) {
@@ -108,8 +124,7 @@ final class LossRecovery {
 
   /** Adds to {@code lostAttemptIds} until all partitions are searched or the timeout expires. */
   private void searchLostAttempts(
-      ShuffleHandle handle, MapStatus[] statuses, Set<Long> lostAttemptIds) {
-    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
+      ShuffleHandle handle, MapStatus[] statuses, Set<Long> lostAttemptIds, long deadlineNanos) {
     int[] partitions = interleaveGroups(handle);
     for (int start = 0; start < partitions.length && System.nanoTime() - deadlineNanos < 0; ) {
       List<MapStatus> remaining =

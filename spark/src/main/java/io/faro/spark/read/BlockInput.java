@@ -1,64 +1,114 @@
 package io.faro.spark.read;
 
 import io.faro.client.BlockingReader;
+import io.faro.client.FaroException;
 import io.faro.client.MissingDataException;
-import io.faro.client.ShuffleReader;
+import io.faro.client.ReadRequest;
 import io.faro.spark.driver.LossEndpoint;
+import io.faro.spark.shuffle.FetchFailures;
+import io.faro.spark.shuffle.ReadRange;
+import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.TaskContext;
-import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
-import org.apache.spark.unsafe.Platform;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The concatenated payloads of a read. It reports the task's read metrics, and turns missing data
- * into the fetch failure that makes Spark recompute it.
+ * The concatenated payloads of a read, with one request for each batch of partitions whose index
+ * fits in memory. It reports the task's read metrics, and turns missing data into the fetch failure
+ * that makes Spark recompute it.
+ *
+ * <p>The task's thread may close it while another thread reads, as with {@code pipe} and Python. It
+ * then references no buffer or index, because the task's listeners retain it.
  */
 final class BlockInput extends InputStream {
   private static final int METRICS_INTERVAL_BYTES = 1 << 20;
 
-  private final BlockingReader reader;
-  private final InputStream payloads;
+  /** One request, and what has been reported of it. */
+  private static final class Batch {
+    final BlockingReader reader;
+    final InputStream payloads;
+    long reportedBytes;
+    long reportedBlocks;
+    long reportedWaitMillis;
+
+    Batch(BlockingReader reader) {
+      this.reader = reader;
+      this.payloads = reader.openConcatenatedStreams();
+    }
+  }
+
+  private final TaskShuffle shuffle;
   private final TaskContext context;
   private final ShuffleReadMetricsReporter metrics;
-  private long reportedBytes;
-  private long reportedBlocks;
-  private long reportedWaitMillis;
+  private final IndexMemory memory;
+  private final int endPartition;
+  private final byte[] singleByte = new byte[1];
+  private int nextPartition;
+  private volatile @Nullable Batch batch;
 
-  BlockInput(ShuffleReader reader, TaskContext context, ShuffleReadMetricsReporter metrics) {
-    this.reader = new BlockingReader(reader, context::killTaskIfInterrupted);
-    this.payloads = this.reader.openConcatenatedStreams();
-    this.context = context;
+  /** Null once the input is closed. */
+  private volatile @Nullable MapOutputs outputs;
+
+  BlockInput(
+      TaskShuffle shuffle,
+      MapOutputs outputs,
+      ReadRange range,
+      ShuffleReadMetricsReporter metrics) {
+    this.shuffle = shuffle;
+    this.context = shuffle.context();
+    this.outputs = outputs;
     this.metrics = metrics;
+    this.memory = new IndexMemory(context.taskMemoryManager());
+    this.nextPartition = range.startPartition();
+    this.endPartition = range.endPartition();
+  }
+
+  /** Ends the current batch, and starts to prefetch the next one if there is one. */
+  synchronized void openNextBatch() {
+    closeBatch();
+    MapOutputs current = outputs;
+    if (current != null && nextPartition < endPartition) {
+      int start = nextPartition;
+      nextPartition += memory.reservePartitions(endPartition - start, current.getMapCount());
+      ReadRequest request = current.createRequest(start, nextPartition);
+      batch =
+          new Batch(
+              new BlockingReader(
+                  shuffle.client().newReader(shuffle.handle().getClientHandle(), request),
+                  context::killTaskIfInterrupted));
+    }
   }
 
   @Override
   public int read() throws IOException {
-    try {
-      return payloads.read();
-    } catch (MissingDataException e) {
-      throw failFetch(e);
-    }
+    return read(singleByte, 0, 1) < 0 ? -1 : singleByte[0] & 0xFF;
   }
 
   @Override
   public int read(byte[] target, int offset, int length) throws IOException {
-    if (reader.getByteCount() - reportedBytes >= METRICS_INTERVAL_BYTES) {
-      reportMetrics();
+    for (Batch current = batch; current != null; current = batch) {
+      if (current.reader.getByteCount() - current.reportedBytes >= METRICS_INTERVAL_BYTES) {
+        reportMetrics(current);
+      }
+      try {
+        int count = current.payloads.read(target, offset, length);
+        if (count >= 0) {
+          return count;
+        }
+      } catch (MissingDataException e) {
+        throw failFetch(e);
+      }
+      openNextBatch();
     }
-    try {
-      return payloads.read(target, offset, length);
-    } catch (MissingDataException e) {
-      throw failFetch(e);
+    if (outputs == null) {
+      throw new FaroException("the task has ended, and its shuffle reader is closed");
     }
+    return -1;
   }
 
-  /**
-   * A fetch failure can name only one map or all maps of an executor. So the driver unregisters the
-   * lost maps first, and the failure names none.
-   */
   private AssertionError failFetch(MissingDataException cause) {
     try {
       LossEndpoint.reportLoss(cause, context);
@@ -66,27 +116,38 @@ final class BlockInput extends InputStream {
       // The next stage attempt reports the loss again.
       cause.addSuppressed(e);
     }
-    // The constructor marks the task as failed, even if a deserializer wraps the exception.
-    Platform.throwException(
-        new FetchFailedException(
-            null, cause.getShuffleId(), -1, -1, cause.getPartition(), cause.toString(), cause));
-    return new AssertionError("unreachable");
+    return FetchFailures.failTask(
+        cause.getShuffleId(), cause.getPartition(), cause.toString(), cause);
   }
 
-  private void reportMetrics() {
-    long waitMillis = TimeUnit.NANOSECONDS.toMillis(reader.getWaitNanos());
-    metrics.incRemoteBytesRead(reader.getByteCount() - reportedBytes);
-    metrics.incRemoteBlocksFetched(reader.getBlockCount() - reportedBlocks);
-    metrics.incFetchWaitTime(waitMillis - reportedWaitMillis);
-    reportedBytes = reader.getByteCount();
-    reportedBlocks = reader.getBlockCount();
-    reportedWaitMillis = waitMillis;
+  private synchronized void reportMetrics(Batch current) {
+    long byteCount = current.reader.getByteCount();
+    long blockCount = current.reader.getBlockCount();
+    long waitMillis = TimeUnit.NANOSECONDS.toMillis(current.reader.getWaitNanos());
+    metrics.incRemoteBytesRead(byteCount - current.reportedBytes);
+    metrics.incRemoteBlocksFetched(blockCount - current.reportedBlocks);
+    metrics.incFetchWaitTime(waitMillis - current.reportedWaitMillis);
+    current.reportedBytes = byteCount;
+    current.reportedBlocks = blockCount;
+    current.reportedWaitMillis = waitMillis;
+  }
+
+  private void closeBatch() {
+    Batch current = batch;
+    if (current != null) {
+      batch = null;
+      current.reader.close();
+      reportMetrics(current);
+    }
+    memory.releaseMemory();
   }
 
   @Override
-  public void close() {
-    reportMetrics();
-    context.taskMetrics().mergeShuffleReadMetrics();
-    reader.close();
+  public synchronized void close() {
+    if (outputs != null) {
+      outputs = null;
+      closeBatch();
+      context.taskMetrics().mergeShuffleReadMetrics();
+    }
   }
 }

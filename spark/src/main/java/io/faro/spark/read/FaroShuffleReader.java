@@ -1,15 +1,12 @@
 package io.faro.spark.read;
 
-import io.faro.client.ReadRequest;
 import io.faro.spark.codec.ChunkDecoder;
 import io.faro.spark.compat.SparkVersions;
-import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskShuffle;
 import org.apache.spark.Aggregator;
 import org.apache.spark.InterruptibleIterator;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
@@ -39,13 +36,10 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
   @Override
   @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
   public Iterator<Product2<K, C>> read() {
-    FaroShuffleHandle handle = shuffle.handle();
-    ReadRequest request =
-        ReadRequests.create(SparkEnv.get().mapOutputTracker(), handle.shuffleId(), range);
-    BlockInput input =
-        new BlockInput(
-            shuffle.client().newReader(handle.getClientHandle(), request), context, metrics);
+    MapOutputs outputs = MapOutputs.load(shuffle.handle(), range, context);
+    BlockInput input = new BlockInput(shuffle, outputs, range, metrics);
     context.addTaskCompletionListener((TaskCompletionListener) ignored -> input.close());
+    input.openNextBatch();
     Serializer serializer = shuffle.serializer();
     ChunkDecoder decoder =
         new ChunkDecoder(

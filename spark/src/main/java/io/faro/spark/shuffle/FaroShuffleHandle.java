@@ -1,8 +1,8 @@
 package io.faro.spark.shuffle;
 
 import io.faro.client.ShuffleHandle;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.shuffle.BaseShuffleHandle;
 import org.jspecify.annotations.Nullable;
@@ -11,38 +11,52 @@ import org.jspecify.annotations.Nullable;
 public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, Object> {
   private static final long serialVersionUID = 1L;
 
-  private final byte[] encodedClientHandle;
+  /** The driver's state of the shuffle. */
+  public interface Owner {
+    /** Runs before each stage attempt. Returns the encoded client handle that its tasks use. */
+    byte[] prepareStageAttempt();
+  }
 
-  /**
-   * By map index: the digest of a lost attempt, which its replacement must reproduce. Null until a
-   * loss, because every task deserializes it.
-   */
-  private volatile @Nullable Map<Integer, String> requiredDigests;
+  private final DigestMode digestMode;
+  private final ReadDigest readDigest;
 
-  @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
-  public FaroShuffleHandle(ShuffleHandle clientHandle, ShuffleDependency<?, ?, ?> dependency) {
-    super(
-        clientHandle.getKey().shuffleId(), (ShuffleDependency<Object, Object, Object>) dependency);
-    this.encodedClientHandle = clientHandle.encode();
+  /** Null in a task's copy. */
+  private final transient @Nullable Owner owner;
+
+  private byte[] encodedClientHandle = new byte[0];
+
+  public FaroShuffleHandle(
+      ShuffleDependency<Object, Object, Object> dependency,
+      DigestMode digestMode,
+      ReadDigest readDigest,
+      Owner owner) {
+    super(readDigest.getShuffleId(), dependency);
+    this.digestMode = digestMode;
+    this.readDigest = readDigest;
+    this.owner = owner;
   }
 
   public ShuffleHandle getClientHandle() {
-    return ShuffleHandle.decode(encodedClientHandle);
+    return ShuffleHandle.decode(refreshClientHandle());
   }
 
-  /** On the driver: makes later stage attempts fail if the map produces another digest. */
-  public synchronized void requireDigest(int mapIndex, String digest) {
-    if (requiredDigests == null) {
-      requiredDigests = new ConcurrentHashMap<>();
+  public DigestMode getDigestMode() {
+    return digestMode;
+  }
+
+  public ReadDigest getReadDigest() {
+    return readDigest;
+  }
+
+  private byte[] refreshClientHandle() {
+    if (owner != null) {
+      encodedClientHandle = owner.prepareStageAttempt();
     }
-    requiredDigests.put(mapIndex, digest);
+    return encodedClientHandle;
   }
 
-  public synchronized void clearRequiredDigests() {
-    requiredDigests = null;
-  }
-
-  public synchronized @Nullable String getRequiredDigest(int mapIndex) {
-    return requiredDigests == null ? null : requiredDigests.get(mapIndex);
+  private void writeObject(ObjectOutputStream output) throws IOException {
+    refreshClientHandle();
+    output.defaultWriteObject();
   }
 }

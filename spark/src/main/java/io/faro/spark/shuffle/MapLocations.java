@@ -16,17 +16,21 @@ public final class MapLocations {
 
   private MapLocations() {}
 
-  public static BlockManagerId create(int locationHint, String digest) {
+  public static BlockManagerId create(int locationHint, long digest) {
     // Spark requires a positive port.
-    return BlockManagerId$.MODULE$.apply(EXECUTOR_ID, HOST, locationHint + 1, Option.apply(digest));
+    return BlockManagerId$.MODULE$.apply(
+        EXECUTOR_ID,
+        HOST,
+        locationHint + 1,
+        Option.apply(Long.toUnsignedString(digest, Character.MAX_RADIX)));
   }
 
   public static int getLocationHint(BlockManagerId location) {
     return location.port() - 1;
   }
 
-  /** Returns the digest of the attempt's record count in each partition. */
-  public static String getDigest(BlockManagerId location) {
-    return location.topologyInfo().get();
+  /** Returns 32 bits of the attempt's content digest, which the string caches. */
+  public static int getDigest(BlockManagerId location) {
+    return location.topologyInfo().get().hashCode();
   }
 }

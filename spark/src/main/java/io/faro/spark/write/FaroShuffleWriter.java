@@ -3,9 +3,9 @@ package io.faro.spark.write;
 import io.faro.client.BlockingWriter;
 import io.faro.client.MapCommit;
 import io.faro.client.ShuffleSpec;
-import io.faro.core.Hashing;
 import io.faro.spark.codec.ChunkEncoder;
 import io.faro.spark.compat.SparkVersions;
+import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
 import io.faro.spark.shuffle.TaskShuffle;
@@ -41,7 +41,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   private final BlockingWriter clientWriter;
   private final RecordWriter recordWriter;
   private final Object[] rowChecksums;
-  private final int[] recordCounts;
+  private final ContentDigest digest;
   private long[] partitionLengths = new long[0];
   private @Nullable MapStatus status;
 
@@ -55,11 +55,15 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     this.metrics = metrics;
     int partitionCount = partitioner.numPartitions();
     this.rowChecksums = SparkVersions.getRowChecksums(dependency);
-    this.recordCounts = new int[partitionCount];
+    // Spark's row checksums cover the same content.
+    this.digest =
+        ContentDigest.create(
+            rowChecksums.length > 0 ? DigestMode.NONE : handle.getDigestMode(), serializer);
     this.recordWriter =
         new RecordWriter(
             context.taskMemoryManager(),
             serializer,
+            digest,
             new ChunkEncoder(shuffle.format(), new ClientSink()),
             metrics,
             partitionCount,
@@ -88,12 +92,9 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
       Product2<Object, Object> record = records.next();
       Object key = record._1();
       int partition = partitioner.getPartition(key);
-      recordCounts[partition]++;
       recordWriter.writeRecord(partition, key, record._2());
       metrics.incRecordsWritten(1);
     }
-    String digest = computeDigest();
-    checkDigest(digest);
     recordWriter.finish();
 
     long startNanos = System.nanoTime();
@@ -101,38 +102,21 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     metrics.incWriteTime(System.nanoTime() - startNanos);
     context.taskMetrics().incPeakExecutionMemory(recordWriter.getPeakMemoryBytes());
     partitionLengths = commit.bytesPerPartition();
+    long rowChecksum = SparkVersions.aggregateRowChecksums(rowChecksums);
+    long digestValue =
+        handle.getDigestMode() == DigestMode.NONE ? 0 : digest.getValue() + rowChecksum;
     status =
         SparkVersions.createMapStatus(
-            MapLocations.create(commit.locationHint(), digest),
+            MapLocations.create(commit.locationHint(), digestValue),
             partitionLengths,
             mapId,
-            rowChecksums);
+            rowChecksum);
   }
 
   private Product2<Object, Object> updateRowChecksum(Product2<Object, Object> record) {
     Object checksum = rowChecksums[partitioner.getPartition(record._1())];
     SparkVersions.updateRowChecksum(checksum, record._1(), record._2());
     return record;
-  }
-
-  private String computeDigest() {
-    long digest = 0;
-    for (int recordCount : recordCounts) {
-      digest = Hashing.combine(digest, recordCount);
-    }
-    return Integer.toHexString((int) digest);
-  }
-
-  private void checkDigest(String digest) {
-    String requiredDigest = handle.getRequiredDigest(context.partitionId());
-    if (requiredDigest != null && !requiredDigest.equals(digest)) {
-      throw new IllegalStateException(
-          ("Map %d of shuffle %d is nondeterministic: its recomputation assigns records to other"
-                  + " partitions than its lost attempt, so reducers would miss or repeat records."
-                  + " Run the query again, or checkpoint the input of this shuffle. Spark SQL 4.2"
-                  + " and later rerun the reducers instead.")
-              .formatted(context.partitionId(), handle.shuffleId()));
-    }
   }
 
   @Override

@@ -32,6 +32,7 @@ final class RecordWriter extends MemoryConsumer {
   private final Thread taskThread = Thread.currentThread();
   private final SerializerInstance serializerInstance;
   private final boolean relocatable;
+  private final ContentDigest digest;
   private final ChunkEncoder encoder;
   private final PartitionedBuffer buffer;
   private final @Nullable SerializationStream[] streams;
@@ -46,6 +47,7 @@ final class RecordWriter extends MemoryConsumer {
   RecordWriter(
       TaskMemoryManager memoryManager,
       Serializer serializer,
+      ContentDigest digest,
       ChunkEncoder encoder,
       ShuffleWriteMetricsReporter metrics,
       int partitionCount,
@@ -53,6 +55,7 @@ final class RecordWriter extends MemoryConsumer {
     super(memoryManager, MemoryMode.ON_HEAP);
     this.serializerInstance = serializer.newInstance();
     this.relocatable = serializer.supportsRelocationOfSerializedObjects();
+    this.digest = digest;
     this.encoder = encoder;
     this.buffer =
         new PartitionedBuffer(
@@ -70,6 +73,7 @@ final class RecordWriter extends MemoryConsumer {
     stream.writeKey(key, OBJECT_TAG);
     stream.writeValue(value, OBJECT_TAG);
     stream.flush();
+    digest.addRecord(partition, key, value);
     if (!relocatable && buffer.getDrainCount() != drainCountAtRestart) {
       drainBuffer(false);
     }
@@ -85,7 +89,7 @@ final class RecordWriter extends MemoryConsumer {
       }
     }
     buffer.selectPartition(partition);
-    SerializationStream stream = serializerInstance.serializeStream(buffer);
+    SerializationStream stream = serializerInstance.serializeStream(digest.wrapOutput(buffer));
     streams[relocatable ? 0 : partition] = stream;
     streamCount++;
     return stream;

@@ -1,0 +1,202 @@
+package io.faro.jobs;
+
+import static io.faro.jobs.Datasets.assertComplete;
+import static io.faro.jobs.Datasets.createIntegers;
+import static io.faro.jobs.Datasets.shuffle;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.junit.jupiter.api.Test;
+import scala.Tuple2;
+
+/** Data loss under executor processes. Two reducers read at a time, and then wait at the gate. */
+@ForEachSparkVersion
+class RecomputationIT {
+  private static final int ID_COUNT = 10_000;
+
+  /** Faro's error, or that of Spark's own row checksums. */
+  private static final String NONDETERMINISM_ERROR = "(?s).*(nondeterministic|indeterminate).*";
+
+  private final SparkEnvironment environment;
+  private final RemoteSpark spark;
+  private final Gate gate;
+
+  RecomputationIT(int majorVersion, SparkEnvironment environment) throws IOException {
+    this.environment = environment;
+    this.spark = environment.getSpark(majorVersion);
+    this.gate = new Gate(environment.createDirectory());
+  }
+
+  @Test
+  void failsOnlyTheJobThatDeliveredOtherRows() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        2,
+        (session, context) -> {
+          // Round-robin partitioning gives every attempt the same row counts.
+          JavaRDD<Integer> ids =
+              createRandomRows(session).repartition(4).javaRDD().map(row -> row.getInt(0));
+          assertThatThrownBy(waitAfterReading(ids, gate)::collect)
+              .hasMessageMatching(NONDETERMINISM_ERROR);
+          assertAllIds(ids.collect());
+        });
+  }
+
+  @Test
+  void failsOnlyTheJobThatDeliveredOtherObjects() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        2,
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          assertThatThrownBy(waitAfterReading(ids, gate)::collect)
+              .hasMessageContaining("is nondeterministic");
+          assertAllIds(ids.collect());
+        });
+  }
+
+  @Test
+  void recomputesMapStageThatReadOtherObjects() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        2,
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          // The first two maps of the second shuffle commit after the loss.
+          assertComplete(shuffle(waitAfterReading(ids, gate), 3), ID_COUNT);
+        });
+  }
+
+  @Test
+  void recomputesEveryBranchThatReadOtherObjects() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        1,
+        (session, context) -> {
+          JavaPairRDD<Integer, Double> random =
+              createIntegers(context, 100, 1)
+                  .mapToPair(id -> new Tuple2<>(id, Math.random()))
+                  .partitionBy(new HashPartitioner(1));
+          // The first branch is saved after the loss, and the second causes a recomputation.
+          JavaPairRDD<Integer, Double> first =
+              JavaPairRDD.fromJavaRDD(waitAfterReading(random.map(pair -> pair), gate))
+                  .partitionBy(new HashPartitioner(2));
+          assertThat(first.count()).isEqualTo(100);
+          assertThat(first.join(random.partitionBy(new HashPartitioner(2))).values().collect())
+              .hasSize(100)
+              .allMatch(pair -> pair._1().equals(pair._2()));
+        });
+  }
+
+  @Test
+  void acceptsOtherRowsBetweenJobs() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        1,
+        (session, context) -> {
+          Dataset<Row> rows = createRandomRows(session);
+          rows = rows.repartition(4, rows.col("key"));
+          for (int run = 0; run < 4; run++) {
+            assertAllIds(rows.collectAsList().stream().map(row -> row.getInt(0)).toList());
+            gate.pass();
+          }
+        });
+  }
+
+  @Test
+  void acceptsTheSameObjectsInAnotherOrder() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        2,
+        (session, context) -> {
+          // An array has an identity hash code, and Java serialization shares its class.
+          JavaRDD<Integer> ids =
+              createIntegers(context, ID_COUNT, 2)
+                  .mapPartitions(RecomputationIT::reorderRandomly)
+                  .mapToPair(id -> new Tuple2<>(id, new int[] {id}))
+                  .partitionBy(new HashPartitioner(4))
+                  .map(record -> record._2()[0]);
+          assertAllIds(waitAfterReading(ids, gate).collect());
+        });
+  }
+
+  @Test
+  void recomputesFiveInputsInOneStageAttempt() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        1,
+        (session, context) -> {
+          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+          Dataset<Row> joined = session.range(0, 1000, 1, 2).toDF();
+          for (int input = 1; input < 5; input++) {
+            joined = joined.join(session.range(input, 1000, 1, 2), "id");
+          }
+          JavaRDD<Row> rows = joined.javaRDD();
+          assertThat(rows.count()).isEqualTo(996);
+          gate.pass();
+          TaskLog log = TaskLog.attach(context);
+          assertThat(rows.count()).isEqualTo(996);
+          assertThat(log.countFailedStageAttempts()).isOne();
+        });
+  }
+
+  private void eraseServersDuring(int arrivalCount, RemoteSpark.Application application)
+      throws Exception {
+    CompletableFuture<?> job = spark.submitToExecutors(application);
+    environment.eraseServersAtGate(gate, arrivalCount, job);
+    job.join();
+  }
+
+  private static Dataset<Row> createRandomRows(SparkSession session) {
+    return session
+        .range(0, ID_COUNT, 1, 2)
+        .selectExpr("int(id)", "java_method('java.lang.Math', 'random') AS key");
+  }
+
+  /** Gives each of four partitions a fixed number of random ids. */
+  private static JavaRDD<Integer> partitionRandomly(JavaRDD<Integer> ids) {
+    return ids.mapPartitionsToPair(
+            input -> {
+              List<Tuple2<Integer, Integer>> pairs = new ArrayList<>();
+              reorderRandomly(input)
+                  .forEachRemaining(id -> pairs.add(new Tuple2<>(pairs.size() % 4, id)));
+              return pairs.iterator();
+            })
+        .partitionBy(new HashPartitioner(4))
+        .values();
+  }
+
+  private static Iterator<Integer> reorderRandomly(Iterator<Integer> input) {
+    List<Integer> ids = new ArrayList<>();
+    input.forEachRemaining(ids::add);
+    Collections.shuffle(ids);
+    return ids.iterator();
+  }
+
+  private static <T> JavaRDD<T> waitAfterReading(JavaRDD<T> rdd, Gate gate) {
+    return rdd.mapPartitions(
+        input -> {
+          List<T> records = new ArrayList<>();
+          input.forEachRemaining(records::add);
+          gate.pass();
+          return records.iterator();
+        });
+  }
+
+  private static void assertAllIds(List<Integer> ids) {
+    assertThat(ids.stream().distinct().count()).isEqualTo(ID_COUNT);
+    assertThat(ids).hasSize(ID_COUNT);
+  }
+}

@@ -1,0 +1,100 @@
+package io.faro.spark.read;
+
+import io.faro.client.ReadRequest;
+import io.faro.core.Hashing;
+import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.shuffle.FetchFailures;
+import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.ReadDigest;
+import io.faro.spark.shuffle.ReadRange;
+import java.util.Arrays;
+import org.apache.spark.MapOutputTracker;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.MapOutputTrackerWorker;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.scheduler.MapStatus;
+import scala.Option;
+
+/**
+ * One snapshot of the statuses of a read's maps, from which its expected streams follow. A size of
+ * zero is exact in every kind of status.
+ *
+ * <p>It reads the statuses directly, because {@code getMapSizesByExecutorId} allocates several
+ * objects and does a hash lookup per stream.
+ */
+final class MapOutputs {
+  /** An executor's cache can be cleared between the fetch of the statuses and their use. */
+  private static final int MAX_LOOKUP_COUNT = 10;
+
+  private final MapStatus[] statuses;
+
+  private MapOutputs(MapStatus[] statuses) {
+    this.statuses = statuses;
+  }
+
+  /** Takes a snapshot, and records the digest of the whole shuffle as read by the task. */
+  static MapOutputs load(FaroShuffleHandle handle, ReadRange range, TaskContext context) {
+    int shuffleId = handle.shuffleId();
+    MapStatus[] statuses = getStatuses(shuffleId, range.startPartition());
+    ReadDigest.Read read = new ReadDigest.Read(context.stageId(), computeDigest(statuses));
+    if (!handle.getReadDigest().value().orElse(read).equals(read)) {
+      throw FetchFailures.failTask(
+          shuffleId,
+          range.startPartition(),
+          "the content changed between two reads of a task",
+          null);
+    }
+    handle.getReadDigest().add(read);
+    int end = Math.min(range.endMapIndex(), statuses.length);
+    return new MapOutputs(Arrays.copyOfRange(statuses, Math.min(range.startMapIndex(), end), end));
+  }
+
+  int getMapCount() {
+    return statuses.length;
+  }
+
+  ReadRequest createRequest(int startPartition, int endPartition) {
+    ReadRequest.Builder request = ReadRequest.newBuilder();
+    for (MapStatus status : statuses) {
+      int hint = MapLocations.getLocationHint(status.location());
+      for (int partition = startPartition; partition < endPartition; partition++) {
+        if (status.getSizeForBlock(partition) != 0) {
+          request.addStream(status.mapId(), hint, partition);
+        }
+      }
+    }
+    return request.build();
+  }
+
+  private static long computeDigest(MapStatus[] statuses) {
+    long digest = 0;
+    for (int mapIndex = 0; mapIndex < statuses.length; mapIndex++) {
+      digest += Hashing.combine(mapIndex, MapLocations.getDigest(statuses[mapIndex].location()));
+    }
+    return digest;
+  }
+
+  private static MapStatus[] getStatuses(int shuffleId, int partition) {
+    MapOutputTracker tracker = SparkEnv.get().mapOutputTracker();
+    for (int count = 0; count < MAX_LOOKUP_COUNT; count++) {
+      Option<MapStatus[]> statuses = findCachedStatuses(tracker, shuffleId);
+      if (statuses.isDefined() && !Arrays.asList(statuses.get()).contains(null)) {
+        return statuses.get();
+      }
+      // With no partitions, this only fills the cache or throws MetadataFetchFailedException.
+      tracker.getMapSizesByExecutorId(shuffleId, 0, Integer.MAX_VALUE, partition, partition);
+    }
+    throw new IllegalStateException("the map statuses of shuffle " + shuffleId + " were removed");
+  }
+
+  private static Option<MapStatus[]> findCachedStatuses(MapOutputTracker tracker, int shuffleId) {
+    if (tracker instanceof MapOutputTrackerMaster master) {
+      return master
+          .shuffleStatuses()
+          .get(shuffleId)
+          .map(shuffle -> shuffle.withMapStatuses(statuses -> statuses.clone()));
+    }
+    return ((MapOutputTrackerWorker) tracker).mapStatuses().get(shuffleId);
+  }
+}

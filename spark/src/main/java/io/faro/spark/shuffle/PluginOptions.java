@@ -1,0 +1,22 @@
+package io.faro.spark.shuffle;
+
+import io.faro.client.ClientOptions;
+import io.faro.core.config.Option;
+import io.faro.core.config.Values;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The {@code spark.faro.*} options: those of the client, and those of the plugin itself. */
+public final class PluginOptions {
+  public static final Option<Boolean> DIGEST =
+      new Option<>(
+          "digest",
+          Values::parseBoolean,
+          "true",
+          "Whether to detect a recomputed map whose records differ from those that reducers have read.");
+
+  public static final List<Option<?>> ALL =
+      Stream.concat(ClientOptions.ALL.stream(), Stream.of(DIGEST)).toList();
+
+  private PluginOptions() {}
+}

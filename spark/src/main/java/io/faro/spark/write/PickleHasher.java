@@ -1,0 +1,156 @@
+package io.faro.spark.write;
+
+import io.faro.core.Hashing;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * Hashes the elements of a pickled Python list, for pickle protocols 4 and 5. It runs the opcodes,
+ * which Python's {@code pickletools} module specifies, on hashes instead of objects.
+ *
+ * <p>PySpark combines values before every shuffle, so a hash ignores what the order of a map's
+ * input can change: the order inside lists, sets and dicts, and the values of floats and of bytes,
+ * which hold NumPy's numbers. It also ignores whether equal objects are shared.
+ */
+final class PickleHasher {
+  private static final int PROTO = 0x80;
+  private static final int MIN_PROTOCOL = 4;
+
+  /** The memo shares a container's node, which changes when the container is filled. */
+  private static final class Node {
+    long hash;
+
+    Node(long hash) {
+      this.hash = hash;
+    }
+  }
+
+  private final ByteBuffer input;
+  private final List<Node> stack = new ArrayList<>();
+  private final List<Node> memo = new ArrayList<>();
+  private final IntArrayList marks = new IntArrayList();
+  private final LongArrayList elementHashes = new LongArrayList();
+
+  private PickleHasher(byte[] pickle) {
+    this.input = ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Passes each element's hash to {@code action}, or none if the format is not supported. */
+  static void hashListElements(byte[] pickle, LongConsumer action) {
+    if (pickle.length > 2 && (pickle[0] & 0xFF) == PROTO && pickle[1] >= MIN_PROTOCOL) {
+      PickleHasher hasher = new PickleHasher(pickle);
+      if (hasher.runOpcodes()) {
+        hasher.elementHashes.forEach(action);
+      }
+    }
+  }
+
+  /** Returns false at an opcode that Python's pickler does not write. */
+  private boolean runOpcodes() {
+    while (true) {
+      int opcode = readByte();
+      switch (opcode) {
+        case '.' -> { // STOP
+          return true;
+        }
+        case PROTO -> skipBytes(1);
+        case 0x95 -> skipBytes(Long.BYTES); // FRAME
+        case 0x98 -> {} // READONLY_BUFFER
+        case '(' -> marks.push(stack.size()); // MARK
+        case '0' -> popHash(); // POP
+        case '1' -> popTuple(marks.popInt()); // POP_MARK
+        case 0x94 -> memo.add(stack.get(stack.size() - 1)); // MEMOIZE
+        case 'h' -> stack.add(memo.get(readByte())); // BINGET
+        case 'j' -> stack.add(memo.get(input.getInt())); // LONG_BINGET
+        // NONE, NEWTRUE, NEWFALSE, EMPTY_TUPLE, EMPTY_LIST, EMPTY_DICT, EMPTY_SET
+        case 'N', 0x88, 0x89, ')', ']', '}', 0x8F -> pushHash(Hashing.combine(opcode, 0));
+        case 'K', 0x82 -> pushHash(readByte()); // BININT1, EXT1
+        case 'M', 0x83 -> pushHash(input.getShort() & 0xFFFF); // BININT2, EXT2
+        case 'J', 0x84 -> pushHash(input.getInt()); // BININT, EXT4
+        case 0x8A, 0x8C -> pushContent(readByte()); // LONG1, SHORT_BINUNICODE
+        case 0x8B, 'X' -> pushContent(input.getInt()); // LONG4, BINUNICODE
+        case 'G' -> pushIgnored(Double.BYTES); // BINFLOAT
+        case 'C' -> pushIgnored(readByte()); // SHORT_BINBYTES
+        case 'B' -> pushIgnored(input.getInt()); // BINBYTES
+        case 0x96 -> pushIgnored(Math.toIntExact(input.getLong())); // BYTEARRAY8
+        case 't' -> pushHash(popTuple(marks.popInt())); // TUPLE
+        case 0x85 -> pushHash(popTuple(stack.size() - 1)); // TUPLE1
+        // TUPLE2, STACK_GLOBAL, REDUCE, NEWOBJ
+        case 0x86, 0x93, 'R', 0x81 -> pushHash(popTuple(stack.size() - 2));
+        case 0x87, 0x92 -> pushHash(popTuple(stack.size() - 3)); // TUPLE3, NEWOBJ_EX
+        case 'a', 'b' -> addItems(stack.size() - 1, 1); // APPEND, BUILD
+        case 'e', 0x90 -> addItems(marks.popInt(), 1); // APPENDS, ADDITEMS
+        case 's' -> addItems(stack.size() - 2, 2); // SETITEM
+        case 'u' -> addItems(marks.popInt(), 2); // SETITEMS
+        case 0x91 -> { // FROZENSET
+          int start = marks.popInt();
+          stack.add(start, new Node(opcode));
+          addItems(start + 1, 1);
+        }
+        default -> {
+          return false;
+        }
+      }
+    }
+  }
+
+  /** Moves the stack's items from {@code start} on into the container below them. */
+  private void addItems(int start, int itemLength) {
+    Node container = stack.get(start - 1);
+    while (stack.size() > start) {
+      long itemHash = popTuple(stack.size() - itemLength);
+      if (start == 1) {
+        elementHashes.add(itemHash);
+      } else {
+        container.hash += itemHash;
+      }
+    }
+  }
+
+  /** Removes the stack's items from {@code start} on, and returns an order-dependent hash. */
+  private long popTuple(int start) {
+    long hash = 1;
+    while (stack.size() > start) {
+      hash = Hashing.combine(hash, popHash());
+    }
+    return hash;
+  }
+
+  private long popHash() {
+    return stack.remove(stack.size() - 1).hash;
+  }
+
+  private void pushHash(long hash) {
+    stack.add(new Node(hash));
+  }
+
+  private void pushContent(int length) {
+    long hash = length;
+    for (; length >= Long.BYTES; length -= Long.BYTES) {
+      hash = Hashing.combine(hash, input.getLong());
+    }
+    long tail = 0;
+    for (; length > 0; length--) {
+      tail = tail << Byte.SIZE | readByte();
+    }
+    pushHash(Hashing.combine(hash, tail));
+  }
+
+  private void pushIgnored(int length) {
+    skipBytes(length);
+    pushHash(0);
+  }
+
+  private void skipBytes(int length) {
+    input.position(input.position() + length);
+  }
+
+  private int readByte() {
+    return input.get() & 0xFF;
+  }
+}
