@@ -130,11 +130,11 @@ public final class Disk {
 
   /**
    * Returns the space for a batch. Flushes leave half of the reserve to compaction, which could
-   * otherwise never free space on a full disk, and compaction leaves an eighth to checkpoints.
+   * otherwise never free space on a full disk, and compaction leaves a quarter to checkpoints.
    */
   public long getWritableBytes(WriteKind kind, boolean useWholeReserve) {
     long keptBytes =
-        useWholeReserve ? 0 : getReserveBytes(space) / (kind == WriteKind.RELOCATION ? 8 : 2);
+        useWholeReserve ? 0 : getReserveBytes(space) / (kind == WriteKind.RELOCATION ? 4 : 2);
     return isWritable() ? Math.max(0, space.freeBytes() - keptBytes) - writingBytes : 0;
   }
 

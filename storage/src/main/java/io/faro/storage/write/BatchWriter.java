@@ -155,9 +155,11 @@ public final class BatchWriter {
         });
   }
 
-  /** A planned stop takes the space for a disk's checkpoint only if every disk is full. */
+  /** No batch takes more of a disk's reserve than a flush does, unless every disk is full. */
   private long getWritableBytes(Disk disk, WriteKind kind, boolean stopping) {
-    return disk.getWritableBytes(kind, stopping && disks.getAdmissibleBytes() == 0);
+    return disks.getAdmissibleBytes() == 0
+        ? disk.getWritableBytes(kind, stopping)
+        : disk.getWritableBytes(WriteKind.BACKGROUND, /* useWholeReserve= */ false);
   }
 
   private void finishBatch(Batch batch, long byteCount, @Nullable Written written) {
