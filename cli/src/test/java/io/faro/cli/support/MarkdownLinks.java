@@ -19,7 +19,9 @@ public final class MarkdownLinks {
   /** Returns the links in {@code root} and its {@code docs} whose file or heading is missing. */
   public static List<String> findBrokenLinks(Path root) throws IOException {
     List<String> brokenLinks = new ArrayList<>();
-    try (Stream<Path> files = Stream.concat(Files.list(root), Files.list(root.resolve("docs")))) {
+    try (Stream<Path> topLevelFiles = Files.list(root);
+        Stream<Path> manualFiles = Files.list(root.resolve("docs"))) {
+      Stream<Path> files = Stream.concat(topLevelFiles, manualFiles);
       for (Path page : files.filter(file -> file.toString().endsWith(".md")).toList()) {
         for (MatchResult link : LINK.matcher(Files.readString(page)).results().toList()) {
           Path target = link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1));
