@@ -22,6 +22,9 @@ public interface Application {
    */
   CompletableFuture<Void> deleteShuffle(int shuffleId, long belowAttemptId);
 
+  /** Returns the state of the cluster at the last lease renewal, without any request. */
+  ClusterStatus getClusterStatus();
+
   /** Returns whether the application has ended, was evicted, or has lost its lease. */
   boolean hasEnded();
 

@@ -4,6 +4,7 @@ import static io.faro.client.internal.driver.ApplicationRegistrar.describeFailur
 
 import com.google.protobuf.ByteString;
 import io.faro.client.Application;
+import io.faro.client.ClusterStatus;
 import io.faro.client.FaroException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
@@ -29,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,7 @@ public final class LeasedApplication implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(LeasedApplication.class);
   private static final int MAX_DELETIONS_PER_RENEWAL = 10_000;
   private static final int MIN_RENEW_INTERVAL_MILLIS = 100;
+  private static final byte NOT_SERVING_LOAD = (byte) 255;
   private static final Duration LEASE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   /** The client's state for the application. Called on the client's loop. */
@@ -52,7 +55,7 @@ public final class LeasedApplication implements Application {
   }
 
   private record ClusterView(
-      ClusterMap clusterMap, ByteString memberList, ByteString serverLoads) {}
+      ClusterMap clusterMap, ByteString memberList, RenewLeaseResponse lease, long leaseNanos) {}
 
   private record Deletion(ShuffleDeletion message, CompletableFuture<Void> recorded) {}
 
@@ -64,7 +67,8 @@ public final class LeasedApplication implements Application {
   private final Deque<Deletion> deletions = new ArrayDeque<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile ClusterView view =
-      new ClusterView(ClusterMap.EMPTY, ByteString.EMPTY, ByteString.EMPTY);
+      new ClusterView(
+          ClusterMap.EMPTY, ByteString.EMPTY, RenewLeaseResponse.getDefaultInstance(), 0);
   private volatile @Nullable FaroException stopReason;
 
   /** Until then the lease cannot have expired, or a check has found no coordinator. */
@@ -112,7 +116,8 @@ public final class LeasedApplication implements Application {
     RandomGenerator random = new SplittableRandom(context.platform().getRandom().nextLong());
     return ShuffleHandle.create(
         spec,
-        GroupPlanner.planGroups(spec, current.clusterMap(), current.serverLoads(), random),
+        GroupPlanner.planGroups(
+            spec, current.clusterMap(), current.lease().getServerLoads(), random),
         credential,
         registrar.addresses(),
         current.clusterMap().getVersion(),
@@ -146,6 +151,22 @@ public final class LeasedApplication implements Application {
               });
     }
     return deletion.recorded();
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    ClusterView current = view;
+    RenewLeaseResponse lease = current.lease();
+    Duration delay =
+        Duration.ofNanos(context.getNanos() - current.leaseNanos())
+            .minusMillis(lease.getRenewIntervalMillis());
+    ByteString loads = lease.getServerLoads();
+    return new ClusterStatus(
+        delay.isNegative() ? Duration.ZERO : delay,
+        IntStream.range(0, loads.size()).anyMatch(id -> loads.byteAt(id) != NOT_SERVING_LOAD),
+        lease.getDisksFull(),
+        lease.getStoredBytes(),
+        lease.getQuotaBytes());
   }
 
   @Override
@@ -331,10 +352,10 @@ public final class LeasedApplication implements Application {
     if (clusterMap.getVersion() > view.clusterMap().getVersion()) {
       view =
           new ClusterView(
-              clusterMap, ProtoConversions.encodeClusterMap(clusterMap), lease.getServerLoads());
+              clusterMap, ProtoConversions.encodeClusterMap(clusterMap), lease, context.getNanos());
       owner.onClusterMap(clusterMap);
     } else {
-      view = new ClusterView(view.clusterMap(), view.memberList(), lease.getServerLoads());
+      view = new ClusterView(view.clusterMap(), view.memberList(), lease, context.getNanos());
     }
   }
 
