@@ -52,14 +52,29 @@ class TlsTest {
         .contains("certification path");
   }
 
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void connectsToTheAdvertisedIpAddressAndVerifiesTheHost() throws Exception {
+    Path identityFile = createIdentity("secp256r1");
+    assertThat(connectClient(identityFile, identityFile, "127.0.0.1", "127.0.0.2"))
+        .isEqualTo(CONNECTED);
+    assertThat(connectClient(identityFile, identityFile, "localhost", "127.0.0.1"))
+        .contains("localhost");
+  }
+
   private Path createIdentity(String curveName) throws Exception {
     Path file = directory.resolve(curveName + ".pem");
     Certificates.generate(directory, curveName, curveName).writeIdentity(file);
     return file;
   }
 
-  /** Returns {@link #CONNECTED}, or the reason why the connection was closed. */
   private String connectClient(Path identityFile, Path trustFile, String host) throws Exception {
+    return connectClient(identityFile, trustFile, host, "");
+  }
+
+  /** Returns {@link #CONNECTED}, or the reason why the connection was closed. */
+  private String connectClient(Path identityFile, Path trustFile, String host, String ipAddress)
+      throws Exception {
     String identity = identityFile.toString();
     Configuration configuration =
         Configuration.parse(
@@ -73,7 +88,7 @@ class TlsTest {
       Address address =
           server
               .bind(
-                  new Address("127.0.0.1", 0),
+                  new Address(ipAddress.isEmpty() ? "127.0.0.1" : ipAddress, 0),
                   channel -> {
                     SslHandler handler = channel.pipeline().get(SslHandler.class);
                     serverEngine = handler.engine();
@@ -83,7 +98,8 @@ class TlsTest {
                   })
               .getAddress();
       CompletableFuture<String> outcome = new CompletableFuture<>();
-      client.connect(new Address(host, address.port()), stream -> new OutcomeHandler(outcome));
+      client.connect(
+          new Address(host, address.port(), ipAddress), stream -> new OutcomeHandler(outcome));
       return outcome.get(1, TimeUnit.MINUTES);
     }
   }

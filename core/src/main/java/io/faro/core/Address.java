@@ -5,8 +5,17 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
 
-/** An unresolved host and a TCP port. An IPv6 host includes its brackets. */
-public record Address(String host, int port) {
+/**
+ * A host and a TCP port. An IPv6 host includes its brackets.
+ *
+ * @param ipAddress where to connect without resolving {@code host}, which TLS still verifies; empty
+ *     to resolve it. The text form omits it.
+ */
+public record Address(String host, int port, String ipAddress) {
+  public Address(String host, int port) {
+    this(host, port, "");
+  }
+
   /** Parses {@code host:port}. */
   public static Address parse(String text) {
     String message = "expected host:port, got '" + text + "'";
@@ -24,6 +33,10 @@ public record Address(String host, int port) {
   /** Parses {@code host:port,host:port,...}. */
   public static List<Address> parseList(String text) {
     return Values.newListParser(Address::parse).apply(text);
+  }
+
+  public Address withIpAddress(String newIpAddress) {
+    return new Address(host, port, newIpAddress);
   }
 
   /**

@@ -75,6 +75,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
         .setClusterId(state.getIdentity().clusterId())
         .setServerId(state.getIdentity().serverId())
         .setAddress(address.toString())
+        .setIpAddress(address.ipAddress())
         .setHttpAddress(state.settings.httpAddress())
         .setRack(state.settings.rack())
         .setVersion(state.settings.version())

@@ -8,6 +8,7 @@ import io.faro.core.config.Option;
 import io.faro.core.config.Values;
 import io.faro.storage.StorageSettings;
 import io.faro.transport.net.TlsOptions;
+import io.netty.util.NetUtil;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -34,7 +35,7 @@ public final class ServerOptions {
           "rack",
           ServerOptions::parseLabel,
           null,
-          "Rack of this server, which the coordinator uses to assign its upgrade domain.");
+          "Rack or zone of this server. The two copies of a block are kept in different racks.");
 
   public static final Option<List<Address>> COORDINATORS =
       new Option<>(
@@ -64,6 +65,13 @@ public final class ServerOptions {
           null,
           "Address that clients and peers connect to. Default: `listen-address`. Required if that"
               + " is a wildcard address.");
+
+  public static final Option<String> ADVERTISED_IP =
+      new Option<>(
+          "advertised-ip",
+          ServerOptions::parseIpAddress,
+          null,
+          "IP address that clients and peers connect to without resolving the advertised host. Set it if that host's IP address changes at a restart, because JVMs cache the old one.");
 
   public static final Option<Address> HTTP_ADDRESS =
       new Option<>(
@@ -119,6 +127,7 @@ public final class ServerOptions {
                   CLUSTER_KEY_FILE,
                   LISTEN_ADDRESS,
                   ADVERTISED_ADDRESS,
+                  ADVERTISED_IP,
                   HTTP_ADDRESS,
                   DATA_DIRS,
                   BUFFER_SIZE,
@@ -155,7 +164,7 @@ public final class ServerOptions {
         configuration.find(RACK).orElse(""),
         defaults.version(),
         defaults.listenAddress(),
-        advertisedAddress,
+        configuration.find(ADVERTISED_IP).map(address::withIpAddress).orElse(advertisedAddress),
         configuration
             .find(HTTP_ADDRESS)
             .map(http -> http.isWildcard() ? new Address(host, http.port()) : http)
@@ -198,6 +207,13 @@ public final class ServerOptions {
     } catch (UnknownHostException e) {
       throw new ConfigurationException("the host name does not resolve; set option 'name'", e);
     }
+  }
+
+  private static String parseIpAddress(String text) {
+    if (!NetUtil.isValidIpV4Address(text) && !NetUtil.isValidIpV6Address(text)) {
+      throw new IllegalArgumentException("expected an IPv4 or IPv6 address, got '" + text + "'");
+    }
+    return text;
   }
 
   private static String parseLabel(String text) {

@@ -23,6 +23,7 @@ class ServerOptionsTest {
         "buffer-size | 900000g | of memory of this machine or its cgroup",
         "listen-address | 0.0.0.0:9400 | set 'advertised-address'",
         "data-dirs | data,./data | distinct data directories",
+        "advertised-ip | host-a | expected an IPv4 or IPv6 address",
         "name | two words | expected 1 to 253 letters"
       })
   void rejectsAnInvalidValue(String key, String value, String expectedMessage) {

@@ -71,6 +71,7 @@ public final class ProtoConversions {
           MemberEntry.newBuilder()
               .setServerId(member.serverId())
               .setAddress(member.address().toString())
+              .setIpAddress(member.address().ipAddress())
               .setDomain(member.domain())
               .setRackHash(member.rackHash())
               .setStatus(toProto(member.status()))
@@ -117,7 +118,7 @@ public final class ProtoConversions {
   private static Member toMember(MemberEntry entry) {
     return new Member(
         entry.getServerId(),
-        Address.parse(entry.getAddress()),
+        Address.parse(entry.getAddress()).withIpAddress(entry.getIpAddress()),
         entry.getDomain(),
         entry.getRackHash(),
         fromProto(entry.getStatus()),

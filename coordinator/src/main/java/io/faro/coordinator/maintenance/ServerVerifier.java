@@ -81,7 +81,7 @@ public final class ServerVerifier {
     probesByServerId.put(Membership.getId(server), probe);
     VerifyRequest request = VerifyRequest.newBuilder().setIncarnation(probe.incarnation).build();
     prober
-        .probe(Address.parse(server.getMember().getAddress()), request)
+        .probe(Membership.getAddress(server), request)
         .whenCompleteAsync(
             (response, failure) -> {
               probe.result =

@@ -1,6 +1,7 @@
 package io.faro.coordinator.membership;
 
 import com.google.protobuf.ByteString;
+import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.proto.ClusterMapRequest;
@@ -69,11 +70,18 @@ public final class MapEncoder {
           .toByteString();
     }
     if (wholeMapVersion != version) {
-      state.getServers().forEach(server -> list.addMembers(server.getMember()));
+      state.getServers().forEach(server -> list.addMembers(toEntry(server)));
       wholeMap = list.build().toByteString();
       wholeMapVersion = version;
     }
     return wholeMap;
+  }
+
+  /** Returns the entry that peers get for {@code server}. */
+  static MemberEntry toEntry(ServerRecord server) {
+    return server.getMember().toBuilder()
+        .setIpAddress(server.getRegistration().getIpAddress())
+        .build();
   }
 
   private long getVersion() {

@@ -63,6 +63,11 @@ public final class Membership {
     return server.getMember().getServerId();
   }
 
+  public static Address getAddress(ServerRecord server) {
+    return Address.parse(server.getMember().getAddress())
+        .withIpAddress(server.getRegistration().getIpAddress());
+  }
+
   public static String getName(ServerRecord server) {
     return server.getRegistration().getName();
   }
@@ -180,8 +185,8 @@ public final class Membership {
     server.getMemberBuilder().setStatus(deriveStatus(server.build()));
     ServerRecord updated = server.build();
     ServerRecord previous = state.findServer(getId(updated));
-    if (previous == null || !previous.getMember().equals(updated.getMember())) {
-      MemberEntry member = updated.getMember();
+    MemberEntry member = MapEncoder.toEntry(updated);
+    if (previous == null || !MapEncoder.toEntry(previous).equals(member)) {
       LOG.info(
           "Server {} at {} is {} with repair epoch {}",
           getName(updated),
@@ -190,8 +195,7 @@ public final class Membership {
           member.getRepairEpoch());
       advanceMapVersion(previous == null || startsRepair(previous.getMember(), member));
       mapEncoder.recordChange(member);
-      broadcastDue |=
-          previous != null && !previous.getMember().getAddress().equals(member.getAddress());
+      broadcastDue |= previous != null && !getAddress(previous).equals(getAddress(updated));
     }
     if (!updated.equals(previous)) {
       writer.write(Change.newBuilder().setPutServer(updated));

@@ -26,6 +26,8 @@ import java.util.stream.Collectors;
 final class FakeServer {
   final String name;
   String address;
+  String ipAddress = "";
+  String rack = "";
   String version = "1";
   Duration restartDelay = Duration.ofSeconds(1);
   Set<String> installedVersions = Set.of("1", "2");
@@ -94,6 +96,8 @@ final class FakeServer {
         .setClusterId(serverId == 0 ? "" : "cluster")
         .setServerId(serverId)
         .setAddress(address)
+        .setIpAddress(ipAddress)
+        .setRack(rack)
         .setVersion(version)
         .setIncarnation(incarnation)
         .setRecoveredIncarnation(checkpointIncarnation)

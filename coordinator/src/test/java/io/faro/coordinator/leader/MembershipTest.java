@@ -11,6 +11,9 @@ import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_MAINTENANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.core.Address;
+import io.faro.core.placement.Member;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.Empty;
@@ -62,6 +65,68 @@ class MembershipTest {
     server.start();
     cluster.runSeconds(2);
     assertThat(server.serverId).isEqualTo(serverId);
+  }
+
+  @Test
+  void mapCarriesTheIpAddressOfTheCurrentIncarnation() {
+    for (String ipAddress : List.of("127.0.0.2", "127.0.0.3", "")) {
+      server.ipAddress = ipAddress;
+      restart(server);
+      assertThat(findMember(server).address()).isEqualTo(new Address(server.name, 1, ipAddress));
+    }
+  }
+
+  @Test
+  void mapCarriesRacksWhileAtLeastTwoAreDeclared() {
+    for (FakeServer restarted : cluster.servers) {
+      restarted.rack = "a";
+      restart(restarted);
+    }
+    assertThat(server.clusterMap.getMembers()).allMatch(member -> member.rackHash() == 0);
+
+    server.rack = "b";
+    restart(server);
+    Member first = findMember(cluster.servers.get(0));
+    assertThat(server.clusterMap.getMembers())
+        .filteredOn(first::isIndependentOf)
+        .containsExactly(findMember(server));
+  }
+
+  @Test
+  void newLeaderPublishesTheRacksThatVersion010Recorded() {
+    cluster.call(
+        leader -> {
+          for (FakeServer recorded : cluster.servers) {
+            ServerRecord.Builder record =
+                leader.membership.resolveServer(recorded.name).toBuilder();
+            record.getRegistrationBuilder().setRack("rack" + recorded.serverId % 2);
+            leader.membership.putServer(record);
+          }
+          return true;
+        });
+    cluster.failOver();
+    cluster.runSeconds(3);
+
+    assertThat(server.clusterMap.getMembers())
+        .filteredOn(findMember(server)::isIndependentOf)
+        .hasSize(2);
+  }
+
+  @Test
+  void stoppedServerCountsAsUnderReplicatedAfterALossElsewhere() {
+    server.dirtyBytes = 70;
+    server.terminate();
+    cluster.runSeconds(2);
+    assertThat(cluster.getStatus(server).getUnderReplicatedBytes()).isZero();
+
+    cluster.servers.get(0).crash();
+    cluster.servers.get(0).start();
+    cluster.runSeconds(3);
+    assertThat(cluster.getStatus(server).getUnderReplicatedBytes()).isEqualTo(70);
+    assertThat(cluster.getStatus().getServersList())
+        .filteredOn(ServerStatus::getRepairCheckPending)
+        .map(ServerStatus::getName)
+        .containsExactly(server.name);
   }
 
   @Test
@@ -250,5 +315,16 @@ class MembershipTest {
       RegisterServerRequest.Builder request, ErrorCode expectedCode, String expectedText) {
     cluster.assertRefused(
         leader -> leader.membership.registerServer(request.build()), expectedCode, expectedText);
+  }
+
+  private void restart(FakeServer restarted) {
+    restarted.terminate();
+    cluster.runSeconds(1);
+    restarted.start();
+    cluster.runSeconds(3);
+  }
+
+  private Member findMember(FakeServer listed) {
+    return server.clusterMap.findMember(listed.serverId);
   }
 }

@@ -1,7 +1,9 @@
 package io.faro.coordinator.raft;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.faro.coordinator.state.ClusterState;
 import io.faro.core.Address;
 import io.faro.core.config.ConfigurationException;
 import io.faro.core.runtime.Platform;
@@ -31,6 +33,19 @@ class GroupBootstrapTest {
     assertThatThrownBy(this::createCluster)
         .isInstanceOf(ConfigurationException.class)
         .hasMessageContaining("already initialized");
+  }
+
+  @Test
+  void applicationIdsStartAtTheTimeOfTheInitialization() throws IOException {
+    long startMillis = platform.getEpochMillis();
+    createCluster();
+
+    try (DataDirectory opened = DataDirectory.open(directory)) {
+      ClusterState state =
+          ClusterState.fromSnapshot(opened.readIdentity().orElseThrow().getInitialState());
+      assertThat(state.getCluster().getNextApplicationId())
+          .isBetween(startMillis, platform.getEpochMillis());
+    }
   }
 
   @Test

@@ -36,6 +36,32 @@ class RepairQueueTest {
   }
 
   @Test
+  void checksAGroupWhenAJoinDisplacesAWatchedCandidate() {
+    List<Member> members = new ArrayList<>(MAP.getMembers());
+    members.remove(ORDER.get(5));
+    RepairQueue queueBeforeJoin = new RepairQueue(new ClusterMap(1, members));
+
+    // Were the displaced server erased next, no holder would notice.
+    assertThat(
+            queueBeforeJoin.update(List.of(GROUP), new ClusterMap(2, MAP.getMembers()), 1, false))
+        .as("groups to flush")
+        .isEmpty();
+    assertThat(queueBeforeJoin.getPendingBytes()).isEqualTo(GROUP.storedBytes());
+  }
+
+  @Test
+  void holderWithoutAnIndependentPartnerNeedsTwoCopiesElsewhere() {
+    Member self = new Member(1, new Address("a", 1), 0, 1, Member.Status.ACTIVE, 0);
+    Member sameDomain = new Member(2, new Address("b", 1), 0, 2, Member.Status.ACTIVE, 0);
+    Member sameRack = new Member(3, new Address("c", 1), 1, 1, Member.Status.ACTIVE, 0);
+
+    assertThat(
+            RepairPolicy.computeGoal(
+                List.of(self, sameDomain, sameRack), self, Durability.REPLICATED, false))
+        .isEqualTo(new Goal(List.of(sameDomain, sameRack), 2, false, Separation.RACK_AND_DOMAIN));
+  }
+
+  @Test
   void passThatOverlapsASecondLossIsRepeated() {
     queue.update(List.of(GROUP), newMap(2), 1, false);
     Pass firstPass = queue.startPass();

@@ -101,7 +101,9 @@ public final class NettyNetwork implements Network {
   }
 
   private static void resolveAndConnect(Address address, Channel channel, NettyStream stream) {
-    InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
+    InetSocketAddress socketAddress =
+        new InetSocketAddress(
+            address.ipAddress().isEmpty() ? address.host() : address.ipAddress(), address.port());
     stream
         .getLoop()
         .execute(

@@ -118,7 +118,7 @@ final class MembershipFaults {
   }
 
   /** After a repair, adds a server and erases one that it may have displaced as a candidate. */
-  private void eraseAfterJoin(SimulatedServer crashedServer) {
+  void eraseAfterJoin(SimulatedServer crashedServer) {
     crashedServer.setRestartDelay(Duration.ofSeconds(1));
     crashedServer.getProcess().close();
     monitor.waitUntilRepaired();

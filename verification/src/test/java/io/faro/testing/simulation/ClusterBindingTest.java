@@ -12,13 +12,14 @@ import io.faro.core.Durability;
 import io.faro.testing.simulation.SimulatedClient.Shuffle;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Credential;
+import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Clusters that have the same key, and whose application ids start at 1 as in version 0.1.0. */
 class ClusterBindingTest extends SimulationTestBase {
-  private final SimulatedCluster cluster = startCluster(Topology.withoutRacks(3));
+  private final SimulatedCluster cluster = startCluster(Topology.withoutRacks(2));
   private final SimulatedClient driver = new SimulatedClient(cluster, "driver");
   private final Application application = driver.registerApplication(cluster);
 
@@ -27,7 +28,7 @@ class ClusterBindingTest extends SimulationTestBase {
     SimulatedCluster other =
         new SimulatedCluster(
             cluster.scheduler,
-            Topology.withoutRacks(3),
+            Topology.withoutRacks(2),
             cluster.network,
             cluster.keyRing,
             "other-");
@@ -75,7 +76,10 @@ class ClusterBindingTest extends SimulationTestBase {
   }
 
   private void reinitializeCluster(long firstApplicationId) {
-    cluster.getServers().forEach(server -> server.erase(Duration.ofSeconds(1)));
+    // The servers register in the order of their ids, and so get the same ids again.
+    for (ServerStatus status : cluster.listServerStatuses()) {
+      cluster.getServer(status.getName()).erase(Duration.ofSeconds(status.getServerId()));
+    }
     cluster.coordinators.restartFrom(
         InitialStates.createCluster(
             "later", firstApplicationId, cluster.coordinators.getAddresses()));

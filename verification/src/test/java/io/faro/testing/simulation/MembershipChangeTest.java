@@ -7,6 +7,12 @@ import io.faro.client.Application;
 import io.faro.client.DataLossException;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.InitialStates;
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.Member;
 import io.faro.testing.simulation.SimulatedClient.Shuffle;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
@@ -28,7 +34,6 @@ class MembershipChangeTest extends SimulationTestBase {
     "erased-rack, 7, a b a a a a a, 4",
     "erased-rack, 30, a b c d e, 1",
     "decommission, 6, a b c, 4",
-    "erased-after-join, 20, a, 4",
     "erased-during-stop, 3, a, 4"
   })
   void everyBlockHasTwoIndependentCopiesWhenTheStatusSaysSo(
@@ -44,6 +49,51 @@ class MembershipChangeTest extends SimulationTestBase {
 
     assertThat(results).flatMap(Simulation.Result::problems).isEmpty();
     assertThat(results).anyMatch(result -> result.checkedBlockCount() > 0);
+  }
+
+  @Test
+  void holdersThatAJoinDisplacesAreReplacedAlthoughAnEarlierRepairSucceeded() {
+    SimulatedCluster cluster = startCluster(Topology.withoutRacks(20));
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Application application = driver.registerApplication(cluster);
+    List<CopyCheck.Shuffle> shuffles =
+        IntStream.range(0, 10_000)
+            .filter(id -> joinDisplacesAHolder(application, id))
+            .limit(20)
+            .mapToObj(id -> driver.writeUnpinnedShuffle(application, id).handle().getKey())
+            .map(key -> new CopyCheck.Shuffle(key, 1, List.of(0L), () -> true))
+            .toList();
+    RepairMonitor monitor = new RepairMonitor(cluster, () -> shuffles);
+
+    new MembershipFaults(cluster, monitor, new SimulatedUpgrade(cluster))
+        .eraseAfterJoin(cluster.getServers().get(7));
+    monitor.waitUntilRepaired();
+
+    assertThat(monitor.getCheckedBlockCount()).isEqualTo(40);
+  }
+
+  /**
+   * Server 21 joins the domain of server 1, and moves it to the end of the order if it ranks
+   * higher.
+   */
+  private static boolean joinDisplacesAHolder(Application application, int shuffleId) {
+    GroupPlacement placement =
+        new GroupPlacement(shuffleId, 0, 1, 0, 0, List.of(), Durability.REPLICATED);
+    List<Member> members =
+        IntStream.rangeClosed(1, 21)
+            .mapToObj(
+                id ->
+                    new Member(
+                        id, new Address("server", id), (id - 1) % 20, Member.Status.ACTIVE, 0))
+            .toList();
+    long applicationId = application.getApplicationId();
+    return CandidateOrder.compute(
+                    applicationId, placement, new ClusterMap(1, members.subList(0, 20)))
+                .indexOf(members.get(0))
+            < 2
+        && CandidateOrder.compute(applicationId, placement, new ClusterMap(2, members))
+                .indexOf(members.get(0))
+            == 20;
   }
 
   @Test

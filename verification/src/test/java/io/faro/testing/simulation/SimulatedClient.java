@@ -14,8 +14,10 @@ import io.faro.client.ShuffleReader;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.testing.support.SimulatedProcess;
+import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -49,8 +51,27 @@ final class SimulatedClient {
   }
 
   Shuffle writeShuffle(Application application, int shuffleId, String text) {
-    ShuffleHandle handle =
-        application.registerShuffle(new ShuffleSpec(shuffleId, 1, 0, Durability.REPLICATED));
+    return writeShuffle(application.registerShuffle(newSpec(shuffleId)), text);
+  }
+
+  /** Writes a shuffle without pinned servers, which is placed as the split levels are. */
+  Shuffle writeUnpinnedShuffle(Application application, int shuffleId) {
+    ShuffleHandle handle = application.registerShuffle(newSpec(shuffleId));
+    return writeShuffle(
+        ShuffleHandle.create(
+            newSpec(shuffleId),
+            List.of(List.of()),
+            handle.decodeCredential(),
+            handle.getClusterMapVersion(),
+            ProtoConversions.encodeClusterMap(handle.decodeClusterMap())),
+        "text");
+  }
+
+  private static ShuffleSpec newSpec(int shuffleId) {
+    return new ShuffleSpec(shuffleId, 1, 0, Durability.REPLICATED);
+  }
+
+  private Shuffle writeShuffle(ShuffleHandle handle, String text) {
     MapWriter writer = client.newWriter(handle, 0);
     writer.write(0, UTF_8.encode(text));
     return new Shuffle(handle, cluster.await("the commit", writer.commit()).locationHint());
