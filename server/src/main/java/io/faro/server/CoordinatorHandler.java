@@ -24,12 +24,6 @@ import org.slf4j.LoggerFactory;
 final class CoordinatorHandler implements CoordinatorLink.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHandler.class);
 
-  /**
-   * A repeated flush-ahead leaves dirty what takes this long to write, so that it writes no tiny
-   * runs.
-   */
-  private static final long FLUSH_AHEAD_RESIDUE_MILLIS = 250;
-
   /** In heartbeat intervals. */
   private static final int MAX_FLEET_SAMPLE_AGE = 3;
 
@@ -39,12 +33,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private final CompletableFuture<Void> ready;
   private double fleetDirtyFraction;
   private int fleetSampleAge = MAX_FLEET_SAMPLE_AGE;
-  private CompletableFuture<Void> flushAhead = CompletableFuture.completedFuture(null);
-  private boolean flushAheadOrdered;
 
   /** The saved map is no base for a delta: an earlier version may have saved it without racks. */
   private boolean mapReceived;
 
+  private boolean restartsNext;
   private String targetVersion = "";
   private String refusal = "";
 
@@ -138,10 +131,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     if (request.hasInventory()) {
       state.handlers.applications.applyOrders(response);
     }
-    if (response.getFlushAhead()) {
-      startFlushAhead();
+    state.store.setFlushingAhead(response.getFlushAhead());
+    if (response.getRestartsNext() && !restartsNext) {
+      state.cacheHandoff.sendCachedGroups();
     }
-    flushAheadOrdered = response.getFlushAhead();
+    restartsNext = response.getRestartsNext();
     applyDrainOrder(response.getDrainOrder());
   }
 
@@ -158,8 +152,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     ready.completeExceptionally(failure);
   }
 
-  /** Gives the hot group detector one sample. Call it once a heartbeat interval. */
-  void sampleLoad() {
+  /** Samples the load and renews the cache handoff. Call it once a heartbeat interval. */
+  void tick() {
+    state.cacheHandoff.update(restartsNext || drain.getState() != State.RUNNING);
     StorageStatistics statistics = state.store.getStatistics();
     fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);
     // Without a current figure the fleet counts as full, which splits nothing.
@@ -171,17 +166,6 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   /** Returns how an exit at this moment would end. */
   Termination getTermination() {
     return new Termination(targetVersion, refusal);
-  }
-
-  private void startFlushAhead() {
-    StorageStatistics statistics = state.store.getStatistics();
-    long residueBytes =
-        flushAheadOrdered
-            ? FLUSH_AHEAD_RESIDUE_MILLIS * statistics.diskBytesPerSecond() / 1_000
-            : 0;
-    if (flushAhead.isDone() && statistics.dirtyBytes() > residueBytes) {
-      flushAhead = state.store.flushAll();
-    }
   }
 
   private void applyDrainOrder(DrainOrder order) {

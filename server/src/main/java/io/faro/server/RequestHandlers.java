@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
+import io.faro.server.cache.CacheHandoff;
 import io.faro.server.flow.HotGroupDetector;
 import io.faro.server.metrics.Counters;
 import io.faro.server.push.Forwarder;
@@ -50,6 +51,7 @@ final class RequestHandlers {
       BlockStore store,
       RepairService repair,
       Forwarder forwarder,
+      CacheHandoff cacheHandoff,
       Counters counters) {
     this.store = store;
     this.incarnation = incarnation;
@@ -58,7 +60,15 @@ final class RequestHandlers {
         new HotGroupDetector(settings.storage().bufferBytes(), settings.hotGroupBytes());
     this.pushes =
         new PushService(
-            platform, store, phase, applications, hotGroups, repair, forwarder, counters);
+            platform,
+            store,
+            phase,
+            applications,
+            hotGroups,
+            repair,
+            forwarder,
+            cacheHandoff::getOwnership,
+            counters);
     this.reads =
         new ReadService(platform, store, phase, applications, counters, settings.readBufferBytes());
     this.service =
@@ -71,6 +81,7 @@ final class RequestHandlers {
             .handle(Methods.REPORT_WAITS, this::recordWaits)
             .handle(Methods.GET_PHASE, call -> call.respond(phase.toNotice()))
             .handle(Methods.GET_CLUSTER_MAP, this::getClusterMap)
+            .handle(Methods.SET_STANDBY, cacheHandoff::setStandbyGroups)
             .handle(Methods.VERIFY, this::verifyDisks)
             .handle(Methods.FLUSH, call -> respondOnCompletion(call, store.flushAll()))
             .handle(

@@ -5,6 +5,7 @@ import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
+import io.faro.server.cache.CacheHandoff;
 import io.faro.server.drain.DrainController.State;
 import io.faro.server.metrics.Counter;
 import io.faro.server.metrics.Counters;
@@ -47,6 +48,7 @@ final class ServerComponents {
   final StoreEvents storeEvents;
   final long incarnation;
   final RepairService repair;
+  final CacheHandoff cacheHandoff;
   final RequestHandlers handlers;
   final RpcServer rpcServer;
 
@@ -88,8 +90,10 @@ final class ServerComponents {
             () -> loop.execute(() -> repairObserver.run()));
     this.forwardConnections = new ConnectionPool(peerClient, loop, Notification.Listener.NONE);
     this.forwarder = new Forwarder(forwardConnections);
+    this.cacheHandoff = new CacheHandoff(store, forwardConnections);
     this.handlers =
-        new RequestHandlers(platform, settings, incarnation, store, repair, forwarder, counters);
+        new RequestHandlers(
+            platform, settings, incarnation, store, repair, forwarder, cacheHandoff, counters);
     handlers.phase.setStartMapVersion(clusterMap.getVersion());
     this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);
   }
@@ -129,6 +133,7 @@ final class ServerComponents {
   void setClusterMap(ClusterMap map) {
     clusterMap = map;
     handlers.setClusterMap(map);
+    cacheHandoff.setClusterMap(map, identity.serverId());
     forwarder.setClusterMap(map, identity.serverId());
     // A decommission must stop admitting pushes before its copy can count as complete.
     updatePhase();
@@ -136,6 +141,9 @@ final class ServerComponents {
   }
 
   void setDrainState(State newState) {
+    if (drainState == State.RUNNING && newState != State.RUNNING) {
+      cacheHandoff.sendCachedGroups();
+    }
     drainState = newState;
     updatePhase();
   }

@@ -110,7 +110,7 @@ public final class ShuffleServer implements AutoCloseable {
     link = new CoordinatorLink(client, loop, settings, coordinatorHandler);
     timers =
         List.of(
-            loop.scheduleRepeating(settings.heartbeatInterval(), coordinatorHandler::sampleLoad),
+            loop.scheduleRepeating(settings.heartbeatInterval(), coordinatorHandler::tick),
             loop.scheduleRepeating(settings.heartbeatInterval().dividedBy(4), this::runChecks),
             loop.scheduleRepeating(
                 ReadProgress.REPORT_INTERVAL, state.handlers.reads::reportProgress));
@@ -173,7 +173,6 @@ public final class ShuffleServer implements AutoCloseable {
     state.storeEvents.subscribe(state.handlers.pushes::serveCreditRequests, this::sendHeartbeat);
     state.subscribeToRepair(this::sendHeartbeat);
     link.start();
-    state.store.preloadCache();
     if (getServerId() != 0) {
       ready.complete(null);
     }

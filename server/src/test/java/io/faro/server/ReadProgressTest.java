@@ -27,7 +27,9 @@ class ReadProgressTest extends ClusterFixture {
   void writeBlocks() {
     cluster.startServers(1);
     otherReader = cluster.connect(1);
-    for (int attemptId = 0; attemptId < BLOCK_COUNT; attemptId++) {
+    for (int index = 0; index < BLOCK_COUNT + 10; index++) {
+      // The cache keeps a group's first blocks, and has yet to evict its very last ones.
+      int attemptId = index < BLOCK_COUNT ? BLOCK_COUNT - 1 - index : index;
       otherReader.push(
           otherReader.newPush(DISK_GROUP).setSync(true), otherReader.newBlock(attemptId));
     }

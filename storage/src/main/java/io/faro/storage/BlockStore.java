@@ -31,8 +31,17 @@ public interface BlockStore extends AutoCloseable {
 
   RecoveryResult getRecoveryResult();
 
-  /** Starts to read the newest stored blocks into the buffer, in the disks' idle time. */
-  void preloadCache();
+  /** Returns the groups of which this store caches unread blocks for the fleet, oldest first. */
+  List<GroupKey> listCachedGroups();
+
+  /**
+   * Replaces the groups that this store caches in place of the restarting server {@code peerId}.
+   * Their blocks are read into the buffer as far as memory and disk time are spare.
+   */
+  void setStandbyGroups(int peerId, List<GroupKey> groups);
+
+  /** Sets whether a restart is near, so that the disks' spare time goes to dirty blocks. */
+  void setFlushingAhead(boolean enabled);
 
   /** Records the ids from the coordinator in every data directory. Fails if they have others. */
   CompletableFuture<Void> assignIdentity(ServerIdentity identity);

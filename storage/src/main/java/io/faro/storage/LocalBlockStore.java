@@ -18,8 +18,8 @@ import io.faro.storage.context.StoreLock;
 import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.file.FileAccess;
-import io.faro.storage.read.Preloader;
 import io.faro.storage.read.Reader;
+import io.faro.storage.read.StandbyLoader;
 import io.faro.storage.recovery.Recovery;
 import io.faro.storage.write.Appender;
 import io.faro.storage.write.BatchWriter;
@@ -48,7 +48,7 @@ public final class LocalBlockStore implements BlockStore {
   private final Appender appender;
   private final Reader reader;
   private final Recovery recovery;
-  private final Preloader preloader;
+  private final StandbyLoader standbyLoader;
   private EventLoop.@Nullable Timer timer;
   private volatile @Nullable RecoveryResult recoveryResult;
   private long reservedBytes;
@@ -68,7 +68,7 @@ public final class LocalBlockStore implements BlockStore {
     appender = new Appender(context, catalog, buffer, disks, flusher, checkpointer);
     reader = new Reader(context, catalog, buffer, disks);
     recovery = new Recovery(context, catalog, disks, segments, checkpointer);
-    preloader = new Preloader(context, buffer, disks, segments);
+    standbyLoader = new StandbyLoader(context, catalog, buffer);
   }
 
   /**
@@ -110,8 +110,28 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public void preloadCache() {
-    lock.run(preloader::queueNewestRuns);
+  public List<GroupKey> listCachedGroups() {
+    return lock.call(buffer.getCache()::listUnreadRuns).stream()
+        .map(Run::getGroup)
+        .distinct()
+        .map(group -> new GroupKey(group.shuffle.key.applicationId(), group.placement))
+        .toList();
+  }
+
+  @Override
+  public void setStandbyGroups(int peerId, List<GroupKey> groups) {
+    lock.run(() -> standbyLoader.setGroups(peerId, groups));
+  }
+
+  @Override
+  public void setFlushingAhead(boolean enabled) {
+    lock.run(
+        () -> {
+          if (enabled) {
+            compactor.postponeCompaction();
+          }
+          flusher.setFlushingAhead(enabled);
+        });
   }
 
   @Override
@@ -217,7 +237,6 @@ public final class LocalBlockStore implements BlockStore {
 
   @Override
   public CompletableFuture<Void> flushAll() {
-    lock.run(compactor::postponeCompaction);
     return callAsync(() -> flusher.flush(run -> true));
   }
 
@@ -308,10 +327,10 @@ public final class LocalBlockStore implements BlockStore {
     if (closed) {
       return;
     }
-    // Before the disks' ticks, whose own operations would make them look busy.
-    preloader.tick();
     disks.getDisks().forEach(Disk::tick);
     if (recoveryResult != null) {
+      buffer.getCache().expirePriorities();
+      standbyLoader.tick();
       flusher.tick();
       compactor.tick(disks.isFull(buffer.getDirtyBytes()));
       checkpointer.tick();

@@ -10,5 +10,6 @@ import java.util.function.BooleanSupplier;
  * @param isCancelled checked before each queued disk operation starts; true fails the read
  */
 public record ReadControl(boolean failOnStall, boolean memoryOnly, BooleanSupplier isCancelled) {
+  /** For reads that are not a reducer's, as in repair. Their blocks still count as unread. */
   public static final ReadControl DEFAULT = new ReadControl(false, false, () -> false);
 }

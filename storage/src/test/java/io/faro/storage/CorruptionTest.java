@@ -37,12 +37,13 @@ class CorruptionTest extends StoreFixture {
   }
 
   @Test
-  void thePreloadReportsACorruptBlockAndDoesNotCacheIt() throws IOException {
+  void aStandbyLoadReportsACorruptBlockAndDoesNotCacheIt() throws IOException {
     restart();
     Block damaged = written.get(200);
     flipBit(findBlock(damaged) + 30);
 
-    store.preloadCache();
+    store.setStandbyGroups(
+        2, List.of(new GroupKey(SHUFFLE.applicationId(), getPlacement(SHUFFLE))));
 
     waitUntil(() -> !lossReports.isEmpty());
     assertThat(readAll(SHUFFLE)).hasSize(written.size() - 1).doesNotContain(damaged);

@@ -32,6 +32,8 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   /** If positive, the size of each directory's file system, which its files then fill. */
   volatile long capacityBytes;
 
+  volatile Runnable syncObserver = () -> {};
+
   private record State(Fault fault, CompletableFuture<Void> ended) {}
 
   private final Map<Path, State> states = new ConcurrentHashMap<>();
@@ -79,6 +81,7 @@ final class FaultyFileAccess extends ForwardingFileAccess {
       public void sync() throws IOException {
         // Durability is tested on simulated disks, and a real sync would only slow these tests.
         check(directory, true);
+        syncObserver.run();
         segmentSyncCount.addAndGet(mode == Mode.BULK_WRITE ? 1 : 0);
       }
     };

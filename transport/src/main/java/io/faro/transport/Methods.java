@@ -30,6 +30,7 @@ import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.ServerLoad;
+import io.faro.transport.proto.StandbyRequest;
 import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.proto.WaitReport;
 import io.faro.transport.rpc.Method;
@@ -72,6 +73,8 @@ public final class Methods {
       Method.of(11, "add_disk", DiskRequest::parser, Empty::parser, ADMIN);
   public static final Method<Empty, Empty> FLUSH =
       Method.of(12, "flush", Empty::parser, Empty::parser, ADMIN);
+  public static final Method<StandbyRequest, Empty> SET_STANDBY =
+      Method.of(20, "set_standby", StandbyRequest::parser, Empty::parser, CLUSTER);
 
   // Served by servers and coordinators.
   public static final Method<ClusterMapRequest, ClusterMapResponse> GET_CLUSTER_MAP =

@@ -137,6 +137,8 @@ final class Leader {
         .setMemberList(
             membership.mapEncoder.encodeUpdate(
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
+        .setRestartsNext(
+            upgradeController.getUpcomingServers().nextWaveIds().contains(request.getServerId()))
         .setFlushAhead(
             upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))

@@ -11,9 +11,11 @@ import java.util.TreeSet;
  *
  * @param flushAheadIds they write their dirty bytes without delay
  * @param avoidedIds the first of them to restart, which get no new partition groups
+ * @param nextWaveIds they hand their cached blocks over to the other replicas
  */
-public record UpcomingServers(Set<Integer> flushAheadIds, Set<Integer> avoidedIds) {
-  public static final UpcomingServers NONE = new UpcomingServers(Set.of(), Set.of());
+public record UpcomingServers(
+    Set<Integer> flushAheadIds, Set<Integer> avoidedIds, Set<Integer> nextWaveIds) {
+  public static final UpcomingServers NONE = new UpcomingServers(Set.of(), Set.of(), Set.of());
 
   /** At peak load, a disk's spare bandwidth needs about this long to clear the dirty bytes. */
   private static final long FLUSH_AHEAD_MILLIS = 90_000;
@@ -37,6 +39,11 @@ public record UpcomingServers(Set<Integer> flushAheadIds, Set<Integer> avoidedId
         avoidedIds.addAll(flushAheadIds);
       }
     }
-    return new UpcomingServers(flushAheadIds, avoidedIds);
+    Set<Integer> nextWaveIds = new TreeSet<>();
+    waves.stream()
+        .limit(1)
+        .flatMap(List::stream)
+        .forEach(step -> nextWaveIds.add(step.getServerId()));
+    return new UpcomingServers(flushAheadIds, avoidedIds, nextWaveIds);
   }
 }

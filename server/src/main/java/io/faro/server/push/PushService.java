@@ -2,7 +2,9 @@ package io.faro.server.push;
 
 import io.faro.core.Durability;
 import io.faro.core.Limits;
+import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.Platform;
+import io.faro.server.cache.CacheOwnership;
 import io.faro.server.flow.HotGroupDetector;
 import io.faro.server.metrics.Counter;
 import io.faro.server.metrics.Counters;
@@ -34,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Admits pushes, grants credits and appends blocks to the store. Thread-safe. */
 public final class PushService {
@@ -47,6 +50,7 @@ public final class PushService {
   private final HotGroupDetector hotGroups;
   private final RepairService repair;
   private final Forwarder forwarder;
+  private final Supplier<CacheOwnership> cacheOwnership;
   private final Counters counters;
   private final PushAdmission admission;
   private final CreditTable credits;
@@ -62,6 +66,7 @@ public final class PushService {
       HotGroupDetector hotGroups,
       RepairService repair,
       Forwarder forwarder,
+      Supplier<CacheOwnership> cacheOwnership,
       Counters counters) {
     this.platform = platform;
     this.store = store;
@@ -70,6 +75,7 @@ public final class PushService {
     this.hotGroups = hotGroups;
     this.repair = repair;
     this.forwarder = forwarder;
+    this.cacheOwnership = cacheOwnership;
     this.counters = counters;
     this.admission =
         new PushAdmission(
@@ -229,7 +235,7 @@ public final class PushService {
         ErrorCode.ERROR_CODE_NO_CREDIT, "no buffer space for " + payloadLength + " bytes");
   }
 
-  private static List<PayloadSlice> parseSlices(PushRequest request, int payloadLength) {
+  private List<PayloadSlice> parseSlices(PushRequest request, int payloadLength) {
     List<PayloadSlice> slices = new ArrayList<>(request.getSlicesCount());
     long totalBytes = 0;
     for (PushSlice slice : request.getSlicesList()) {
@@ -237,8 +243,9 @@ public final class PushService {
         throw new IllegalArgumentException(
             "slice " + slices.size() + " has byte_count " + slice.getByteCount());
       }
-      slices.add(
-          new PayloadSlice(ProtoConversions.fromProto(slice.getPlacement()), slice.getByteCount()));
+      GroupPlacement placement = ProtoConversions.fromProto(slice.getPlacement());
+      boolean cached = cacheOwnership.get().isOwner(request.getApplicationId(), placement);
+      slices.add(new PayloadSlice(placement, slice.getByteCount(), cached));
       totalBytes += slice.getByteCount();
     }
     if (totalBytes != payloadLength) {

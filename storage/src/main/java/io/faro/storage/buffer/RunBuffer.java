@@ -13,8 +13,6 @@ import io.faro.storage.memory.RunMemory;
 import io.faro.storage.memory.RunSorter;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -37,10 +35,7 @@ public final class RunBuffer {
   private final long capacityBytes;
   private final PagePool pool;
   private final Executor indexers;
-
-  /** In flush order. Each block is read about once, so a read does not renew a run. */
-  private final Set<Run> cachedRuns = new LinkedHashSet<>();
-
+  private final RunCache cache;
   private long dirtyBytes;
 
   public RunBuffer(StoreContext context) {
@@ -48,11 +43,16 @@ public final class RunBuffer {
     this.capacityBytes = context.settings.bufferBytes();
     this.pool = new PagePool(capacityBytes, context.settings.pageBytes());
     this.indexers = context.platform.newBlockingExecutor("indexer", INDEXER_THREADS);
+    this.cache = new RunCache(context);
   }
 
   /** Needs no lock. */
   public PagePool getPool() {
     return pool;
+  }
+
+  public RunCache getCache() {
+    return cache;
   }
 
   public long getDirtyBytes() {
@@ -120,7 +120,7 @@ public final class RunBuffer {
   /** Turns a dirty run into a cached one. */
   public void markFlushed(Run run, RunMemory memory) {
     setDirtyBytes(run, memory, 0);
-    cachedRuns.add(run);
+    cache.add(run);
   }
 
   /** Returns whether {@code byteCount} more bytes fit without an eviction. */
@@ -132,15 +132,15 @@ public final class RunBuffer {
   public void addCached(Run run, RunMemory memory) {
     memory.indexed = CompletableFuture.completedFuture(null);
     run.setMemory(memory);
-    cachedRuns.add(run);
+    cache.add(run);
   }
 
   /** Removes a run from the buffer. Its pages are freed once nothing uses them. */
   public void evict(Run run) {
+    cache.recordEviction(run);
     RunMemory memory = run.getMemory();
     if (memory != null) {
       run.setMemory(null);
-      cachedRuns.remove(run);
       setDirtyBytes(run, memory, 0);
       release(memory);
     }
@@ -152,9 +152,14 @@ public final class RunBuffer {
     }
   }
 
-  private void ensureCapacity(long byteCount) {
-    while (!hasFreeBytes(byteCount) && !cachedRuns.isEmpty()) {
-      evict(cachedRuns.iterator().next());
+  /** Evicts flushed runs until {@code byteCount} more bytes fit, or none is left. */
+  public void ensureCapacity(long byteCount) {
+    while (!hasFreeBytes(byteCount)) {
+      Run victim = cache.findVictim();
+      if (victim == null) {
+        break;
+      }
+      evict(victim);
     }
     pool.ensureFree(byteCount);
   }

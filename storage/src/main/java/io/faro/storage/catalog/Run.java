@@ -19,6 +19,7 @@ public final class Run {
 
   private final long id;
   private final Group group;
+  private final CacheEntry cacheEntry;
   private RunSummary summary;
   private int indexBytes;
   private int directoryChecksum;
@@ -36,6 +37,7 @@ public final class Run {
   public Run(long id, Group group, RunSummary summary) {
     this.id = id;
     this.group = group;
+    this.cacheEntry = new CacheEntry(group.storedBytes);
     this.summary = summary;
   }
 
@@ -45,6 +47,10 @@ public final class Run {
 
   public Group getGroup() {
     return group;
+  }
+
+  public CacheEntry getCacheEntry() {
+    return cacheEntry;
   }
 
   public RunSummary getSummary() {

@@ -62,6 +62,10 @@ public final class DiskIo {
   }
 
   public final Executor readers;
+
+  /** Schedules the reads of blocks on {@link #readers}. */
+  public final ReadQueue readQueue;
+
   public final Executor writers;
 
   /** One thread, so that checkpoints, identity files and deletions happen in order. */
@@ -74,6 +78,7 @@ public final class DiskIo {
   private final Set<Task<?>> pendingTasks = new LinkedHashSet<>();
   private final Set<Task<?>> stallSensitiveTasks = new LinkedHashSet<>();
   private long tick;
+  private long oldestCallTick;
   private @Nullable StorageException rejection;
   private boolean closed;
 
@@ -82,6 +87,7 @@ public final class DiskIo {
     this.directory = directory;
     this.failureHandler = failureHandler;
     readers = platform.newBlockingExecutor("disk-read", READ_THREADS);
+    readQueue = new ReadQueue(platform, readers, READ_THREADS);
     writers = platform.newBlockingExecutor("disk-write", WriteKind.getTotalConcurrency());
     maintenance = platform.newBlockingExecutor("disk-maintenance", 1);
   }
@@ -106,12 +112,13 @@ public final class DiskIo {
   }
 
   /**
-   * Advances time and returns the age in ticks of the oldest operation in progress. Ticks, unlike
-   * the clock, stop while the process is paused, so a pause is not taken for a hung disk.
+   * Advances time and returns the ticks for which one operation has been the oldest in progress.
+   * Its earlier wait behind others shows a slow disk, not a hung one. Ticks, unlike the clock, stop
+   * while the process is paused, so a pause is not taken for a hung disk either.
    */
   synchronized long advanceTick() {
     tick++;
-    return calls.isEmpty() ? 0 : tick - calls.iterator().next().startTick;
+    return calls.isEmpty() ? 0 : tick - oldestCallTick;
   }
 
   /** Lets {@link #detectReadStall} fail the result of {@code task} while it is pending. */
@@ -145,11 +152,6 @@ public final class DiskIo {
     pendingTasks.clear();
     stallSensitiveTasks.clear();
     return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
-  }
-
-  /** Returns whether the disk accepts work and has none. */
-  public synchronized boolean isIdle() {
-    return rejection == null && pendingTasks.isEmpty();
   }
 
   public synchronized boolean isClosed() {
@@ -277,6 +279,7 @@ public final class DiskIo {
         throw new IOException("the store is closed");
       }
       call = new Call(tick, writing);
+      oldestCallTick = calls.isEmpty() ? tick : oldestCallTick;
       calls.add(call);
     }
     try {
@@ -288,6 +291,7 @@ public final class DiskIo {
       throw e;
     } finally {
       synchronized (this) {
+        oldestCallTick = call.equals(calls.iterator().next()) ? tick : oldestCallTick;
         calls.remove(call);
       }
     }

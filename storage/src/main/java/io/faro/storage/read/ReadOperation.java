@@ -1,5 +1,6 @@
 package io.faro.storage.read;
 
+import io.faro.core.ShuffleKey;
 import io.faro.core.runtime.Futures;
 import io.faro.storage.ReadControl;
 import io.faro.storage.buffer.PinnedRun;
@@ -43,7 +44,10 @@ final class ReadOperation {
   private final RunPartCache cache;
   private final BlockLoader loader;
   private final List<PinnedRun> pins = new ArrayList<>();
+  private final ShuffleKey shuffle;
   private final ReadControl control;
+  private volatile List<Selection> loadedSelections = List.of();
+  private volatile boolean usedDisk;
   private volatile boolean skippedUnavailableRun;
   private volatile boolean skippedUncachedRun;
 
@@ -52,11 +56,13 @@ final class ReadOperation {
       RunBuffer buffer,
       RunPartCache cache,
       BlockLoader loader,
+      ShuffleKey shuffle,
       ReadControl control) {
     this.context = context;
     this.buffer = buffer;
     this.cache = cache;
     this.loader = loader;
+    this.shuffle = shuffle;
     this.control = control;
   }
 
@@ -86,7 +92,15 @@ final class ReadOperation {
   }
 
   void unpin() {
-    context.lock.run(() -> pins.forEach(pin -> pin.unpin(buffer)));
+    context.lock.run(
+        () -> {
+          pins.forEach(pin -> pin.unpin(buffer));
+          if (!control.equals(ReadControl.DEFAULT)) {
+            for (Selection selection : loadedSelections) {
+              buffer.getCache().recordRead(selection.source.run(), selection.getByteCount());
+            }
+          }
+        });
   }
 
   /**
@@ -115,8 +129,9 @@ final class ReadOperation {
   }
 
   CompletableFuture<ByteBuf> load(List<Selection> selections, boolean verifyMemory) {
+    loadedSelections = selections.stream().filter(selection -> selection.size() > 0).toList();
     return runByDisk(
-            selections.stream().filter(selection -> selection.size() > 0).toList(),
+            loadedSelections,
             selection -> selection.source.getDisk(),
             (part, files) -> loader.load(part, files, verifyMemory),
             ByteBuf::release)
@@ -159,8 +174,11 @@ final class ReadOperation {
       (disk == null ? buffered : stored.computeIfAbsent(disk, key -> new ArrayList<>())).add(item);
     }
     List<CompletableFuture<R>> results = new ArrayList<>();
+    boolean continuation = usedDisk;
+    usedDisk = continuation || !stored.isEmpty();
     stored.forEach(
-        (disk, part) -> results.add(submitRead(disk, files -> work.apply(part, files), discard)));
+        (disk, part) ->
+            results.add(submitRead(disk, continuation, files -> work.apply(part, files), discard)));
     if (!buffered.isEmpty()) {
       results.add(
           CompletableFuture.completedFuture(buffered)
@@ -180,10 +198,10 @@ final class ReadOperation {
   }
 
   private <R> CompletableFuture<R> submitRead(
-      Disk disk, Function<SegmentFiles, R> work, Consumer<R> discard) {
+      Disk disk, boolean continuation, Function<SegmentFiles, R> work, Consumer<R> discard) {
     DiskIo.Task<R> task =
         disk.io.submit(
-            disk.io.readers,
+            disk.io.readQueue.getExecutor(shuffle, continuation),
             () -> {
               if (control.isCancelled().getAsBoolean()) {
                 throw new CancellationException("the read was cancelled");

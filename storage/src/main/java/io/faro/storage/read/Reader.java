@@ -61,7 +61,8 @@ public final class Reader {
     BlockFilter filter = new BlockFilter(query.partitionRanges(), query.attempts());
     long firstRunId = query.cursor() >>> CURSOR_ENTRY_BITS;
     int firstEntry = (int) (query.cursor() & ((1 << CURSOR_ENTRY_BITS) - 1));
-    ReadOperation read = new ReadOperation(context, buffer, cache, loader, control);
+    ReadOperation read =
+        new ReadOperation(context, buffer, cache, loader, query.shuffle(), control);
     List<Run> runs = new ArrayList<>();
     Snapshot snapshot =
         pinRuns(read, query.shuffle(), shuffle -> listPageRuns(shuffle, filter, firstRunId, runs));
@@ -89,7 +90,7 @@ public final class Reader {
       ShuffleKey key, BlockIndex requests, boolean verifyMemory, ReadControl control) {
     checkFetchSize(requests);
     Map<Long, int[]> requestsByRun = groupByRun(requests);
-    ReadOperation read = new ReadOperation(context, buffer, cache, loader, control);
+    ReadOperation read = new ReadOperation(context, buffer, cache, loader, key, control);
     Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
     boolean[] answered = new boolean[requests.size()];
     return findBlocks(

@@ -12,6 +12,7 @@ import io.faro.storage.AppendResult.SliceResult;
 import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageException;
 import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.catalog.CachePriority;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Group;
 import io.faro.storage.catalog.Run;
@@ -39,7 +40,11 @@ public final class Appender {
 
   /** A verified slice. */
   private record Source(
-      ShuffleKey shuffle, GroupPlacement placement, int offset, RunSummary summary) {}
+      ShuffleKey shuffle,
+      GroupPlacement placement,
+      int offset,
+      RunSummary summary,
+      CachePriority priority) {}
 
   private record Copy(Source source, Run run, RunMemory memory, int memoryOffset) {}
 
@@ -101,7 +106,7 @@ public final class Appender {
       }
       Group group = catalog.getOrCreateGroup(shuffle, source.placement);
       catalog.markModified(group, sync && source.placement.durability() == Durability.REPLICATED);
-      Run run = addToRun(group, source.summary, sync);
+      Run run = addToRun(group, source, sync);
       int memoryOffset = buffer.extend(run, source.summary.dataBytes());
       copies.add(new Copy(source, run, requireNonNull(run.getMemory()), memoryOffset));
       if (run.getSummary().dataBytes() >= context.settings.runBytes()) {
@@ -118,10 +123,12 @@ public final class Appender {
         () -> context.lock.run(() -> syncRuns.forEach(flusher::prioritizeSync)));
   }
 
-  private Run addToRun(Group group, RunSummary summary, boolean sync) {
+  private Run addToRun(Group group, Source source, boolean sync) {
+    RunSummary summary = source.summary;
     Run run = sync ? group.lastSyncRun : group.lastRun;
     if (run != null && run.isOpen()) {
       if (run.getSummary().dataBytes() < context.settings.runBytes()
+          && isPrimary(run.getCacheEntry().priority) == isPrimary(source.priority)
           && run.getSummary().blockCount() + summary.blockCount() <= RunSummary.MAX_BLOCKS) {
         catalog.growRun(run, summary);
         return run;
@@ -130,6 +137,7 @@ public final class Appender {
     }
     Run newRun = catalog.addRun(catalog.allocateRunId(), group, summary);
     buffer.open(newRun);
+    buffer.getCache().setPriority(newRun, source.priority);
     flusher.add(newRun, sync);
     if (sync) {
       group.lastSyncRun = newRun;
@@ -141,7 +149,11 @@ public final class Appender {
 
   private void closeFullRun(Run run) {
     buffer.seal(run, requireNonNull(run.getMemory()));
-    flusher.markDue(run);
+    flusher.markComplete(run);
+  }
+
+  private static boolean isPrimary(CachePriority priority) {
+    return priority == CachePriority.PRIMARY;
   }
 
   private static List<Source> verifySlices(
@@ -162,7 +174,8 @@ public final class Appender {
       }
       ShuffleKey shuffle = new ShuffleKey(applicationId, slice.placement().shuffleId());
       RunSummary summary = verifySlice(shuffle, slice, blocks, offset);
-      sources.add(new Source(shuffle, slice.placement(), offset, summary));
+      CachePriority priority = slice.cached() ? CachePriority.PRIMARY : CachePriority.SPARE;
+      sources.add(new Source(shuffle, slice.placement(), offset, summary, priority));
       offset += slice.byteCount();
     }
     if (offset != blocks.limit()) {

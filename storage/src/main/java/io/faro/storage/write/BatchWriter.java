@@ -89,7 +89,7 @@ public final class BatchWriter {
       for (WriteKind active : disk.activeWrites) {
         activeCount += active == kind ? 1 : 0;
       }
-      if (activeCount < kind.getConcurrency(disk.bandwidth.getBytesPerSecond(), stopping)
+      if (activeCount < getConcurrency(kind, disk, stopping)
           && getWritableBytes(disk, kind, stopping) >= byteCount
           && (chosen == null || isLessBusy(disk, chosen))) {
         chosen = disk;
@@ -234,6 +234,12 @@ public final class BatchWriter {
     } finally {
       staging.release();
     }
+  }
+
+  private static int getConcurrency(WriteKind kind, Disk disk, boolean stopping) {
+    return disk.io.readQueue.isCongested() && !stopping
+        ? 1
+        : kind.getConcurrency(disk.bandwidth.getBytesPerSecond(), stopping);
   }
 
   private static boolean isLessBusy(Disk disk, Disk other) {

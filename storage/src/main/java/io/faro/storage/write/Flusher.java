@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.faro.core.ShuffleKey;
 import io.faro.core.runtime.Futures;
 import io.faro.storage.StorageException;
-import io.faro.storage.StorageSettings;
 import io.faro.storage.buffer.RunBuffer;
+import io.faro.storage.buffer.RunCache;
+import io.faro.storage.catalog.CachePriority;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.Shuffle;
 import io.faro.storage.context.StorageFutures;
@@ -15,6 +16,7 @@ import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.disk.WriteKind;
 import io.faro.storage.memory.RunMemory;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -28,10 +30,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when dirty runs are written: when they are full, old or requested, or when too much is
- * dirty. A run stays open until a disk takes it, so a busy disk gets larger runs. Call it with the
- * store lock held.
+ * dirty. A run stays open until a disk takes it, so a busy disk gets larger runs.
+ *
+ * <p>Runs that would stay cached are written last, because that frees no memory. If the disks
+ * cannot write everything, some of these are deleted unwritten. Call it with the store lock held.
  */
 public final class Flusher {
+  /** Dirty runs may displace unread cached runs up to this part of the buffer. */
+  private static final int MIN_DIRTY_DIVISOR = 16;
+
+  /** Beyond that, they leave this part of the buffer to bursts and to standby runs. */
+  private static final int SLACK_DIVISOR = 8;
+
+  /** Flushing ahead leaves dirty what takes this long to write, so that it writes no tiny runs. */
+  private static final Duration FLUSH_AHEAD_RESIDUE = Duration.ofMillis(250);
+
   private final StoreContext context;
   private final RunBuffer buffer;
   private final DiskSet disks;
@@ -44,7 +57,12 @@ public final class Flusher {
   private final Set<Run> dueRuns = new LinkedHashSet<>();
   private final Set<Run> syncRuns = new LinkedHashSet<>();
   private final Set<Run> prioritySyncRuns = new LinkedHashSet<>();
+
+  /** The waiting runs that are full or old, and become due when no other run is. */
+  private final Set<Run> deferredRuns = new LinkedHashSet<>();
+
   private long writingBytes;
+  private boolean flushingAhead;
   private boolean stopping;
 
   /** Set by a failure that no disk state explains, so that it is not retried in a tight loop. */
@@ -67,8 +85,27 @@ public final class Flusher {
     this.stopping = stopping;
   }
 
-  void markDue(Run run) {
+  /** Sets whether a restart is near, so that all spare bandwidth goes to dirty runs. */
+  public void setFlushingAhead(boolean enabled) {
+    if (enabled && !flushingAhead) {
+      List.copyOf(waitingRuns).forEach(this::markComplete);
+    }
+    flushingAhead = enabled;
+    dispatch();
+  }
+
+  /** Queues a run that gains nothing from further appends. */
+  void markComplete(Run run) {
+    if (run.getCacheEntry().priority == CachePriority.SPARE) {
+      markDue(run);
+    } else if (waitingRuns.contains(run)) {
+      deferredRuns.add(run);
+    }
+  }
+
+  private void markDue(Run run) {
     if (waitingRuns.remove(run)) {
+      deferredRuns.remove(run);
       dueRuns.add(run);
     }
   }
@@ -83,6 +120,7 @@ public final class Flusher {
   public void remove(Run run) {
     if (dirtyRuns.remove(run)) {
       waitingRuns.remove(run);
+      deferredRuns.remove(run);
       dueRuns.remove(run);
       syncRuns.remove(run);
       prioritySyncRuns.remove(run);
@@ -123,14 +161,11 @@ public final class Flusher {
   public void tick() {
     pausedUntilTick = false;
     long nowNanos = context.platform.getNanoTime();
-    while (!waitingRuns.isEmpty()) {
-      Run oldest = waitingRuns.iterator().next();
-      if (nowNanos - requireNonNull(oldest.getMemory()).createdNanos
-          < context.settings.maxDirtyAge().toNanos()) {
-        break;
-      }
-      markDue(oldest);
-    }
+    long maxAgeNanos = context.settings.maxDirtyAge().toNanos();
+    waitingRuns.stream()
+        .takeWhile(run -> nowNanos - requireNonNull(run.getMemory()).createdNanos >= maxAgeNanos)
+        .toList()
+        .forEach(this::markComplete);
     dispatch();
   }
 
@@ -140,6 +175,8 @@ public final class Flusher {
     while (started) {
       if (dueRuns.isEmpty() && buffer.getDirtyBytes() - writingBytes > getDirtyLimit()) {
         promoteLargest();
+      } else if (dueRuns.isEmpty() && !deferredRuns.isEmpty()) {
+        promoteFirst(deferredRuns.stream().sorted(RunCache.EVICTION_ORDER).toList());
       }
       started =
           startBatch(WriteKind.SYNC, prioritySyncRuns)
@@ -155,23 +192,40 @@ public final class Flusher {
   }
 
   private long getDirtyLimit() {
-    StorageSettings settings = context.settings;
-    double flushableBytes =
-        disks.getBytesPerSecond() * (settings.maxFlushDuration().toMillis() / 1e3);
-    return (long) Math.min(settings.bufferBytes() / 2.0, flushableBytes);
+    long bufferBytes = context.settings.bufferBytes();
+    long unusedBytes =
+        bufferBytes - bufferBytes / SLACK_DIVISOR - buffer.getCache().getRetainedBytes();
+    long memoryLimit =
+        Math.min(bufferBytes / 2, Math.max(bufferBytes / MIN_DIRTY_DIVISOR, unusedBytes));
+    Duration duration = flushingAhead ? FLUSH_AHEAD_RESIDUE : context.settings.maxFlushDuration();
+    return Math.min(memoryLimit, (long) (disks.getBytesPerSecond() * (duration.toMillis() / 1e3)));
   }
 
-  /** The largest runs free the most memory for each write and make the largest extents. */
+  /**
+   * Selects among the runs that are evicted first. The largest of them free the most memory for
+   * each write and make the largest extents.
+   */
   private void promoteLargest() {
-    List<Run> runs = new ArrayList<>(waitingRuns);
-    runs.sort(Comparator.comparingLong(Flusher::getDirtyBytes).reversed());
-    long byteCount = 0;
-    for (int index = 0;
-        index < runs.size() && byteCount < context.settings.runBytes() / 2.0;
-        index++) {
-      markDue(runs.get(index));
-      byteCount += getDirtyBytes(runs.get(index));
+    List<Run> runs = waitingRuns.stream().sorted(RunCache.EVICTION_ORDER).toList();
+    long candidateBytes =
+        Math.max(getDirtyLimit(), context.settings.bufferBytes() / MIN_DIRTY_DIVISOR);
+    promoteFirst(
+        takeBytes(runs, candidateBytes).stream()
+            .sorted(Comparator.comparingLong(Flusher::getDirtyBytes).reversed())
+            .toList());
+  }
+
+  private void promoteFirst(List<Run> runs) {
+    takeBytes(runs, (context.settings.runBytes() + 1) / 2).forEach(this::markDue);
+  }
+
+  /** Returns the shortest prefix of {@code runs} with {@code minBytes} dirty bytes, or all. */
+  private static List<Run> takeBytes(List<Run> runs, long minBytes) {
+    int count = 0;
+    for (long byteCount = 0; count < runs.size() && byteCount < minBytes; count++) {
+      byteCount += getDirtyBytes(runs.get(count));
     }
+    return runs.subList(0, count);
   }
 
   private boolean startBatch(WriteKind kind, Set<Run> queue) {

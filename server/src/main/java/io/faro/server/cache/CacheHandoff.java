@@ -1,0 +1,136 @@
+package io.faro.server.cache;
+
+import io.faro.core.Address;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.Futures;
+import io.faro.storage.BlockStore;
+import io.faro.storage.GroupKey;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.CachedGroup;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.StandbyRequest;
+import io.faro.transport.rpc.Call;
+import io.faro.transport.rpc.ConnectionPool;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Before a restart, asks the other replicas to cache what this server caches, and releases them if
+ * its buffer survives. A lost request costs only cache misses. See journal/cache-policy.md.
+ * Confined to the control loop, unless noted.
+ */
+public final class CacheHandoff {
+  private static final Logger LOG = LoggerFactory.getLogger(CacheHandoff.class);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** The list is sent again after this many heartbeats, because groups are added and read. */
+  private static final int HEARTBEATS_PER_UPDATE = 5;
+
+  private static final int MAX_GROUPS_PER_REQUEST = 10_000;
+
+  private final BlockStore store;
+  private final ConnectionPool connections;
+  private volatile CacheOwnership ownership = new CacheOwnership(ClusterMap.EMPTY, 0);
+  private int ownServerId;
+  private Set<Address> standbyPeers = Set.of();
+  private int heartbeatCount;
+
+  public CacheHandoff(BlockStore store, ConnectionPool connections) {
+    this.store = store;
+    this.connections = connections;
+  }
+
+  public void setClusterMap(ClusterMap map, int serverId) {
+    ownServerId = serverId;
+    ownership = new CacheOwnership(map, serverId);
+  }
+
+  /** Thread-safe. */
+  public CacheOwnership getOwnership() {
+    return ownership;
+  }
+
+  /** Call it at each heartbeat, with whether this server drains or is in the next wave. */
+  public void update(boolean restartsSoon) {
+    if (!restartsSoon) {
+      heartbeatCount = 0;
+      sendGroups(List.of());
+    } else if (++heartbeatCount % HEARTBEATS_PER_UPDATE == 0) {
+      sendCachedGroups();
+    }
+  }
+
+  public void sendCachedGroups() {
+    sendGroups(store.listCachedGroups());
+  }
+
+  /** Releases the peers that stood by for the previous process, whose buffer this one has. */
+  public void releasePreviousPeers() {
+    standbyPeers =
+        buildRequests(
+                store.listGroups().stream()
+                    .map(group -> new GroupKey(group.applicationId(), group.placement()))
+                    .toList())
+            .keySet();
+    sendGroups(List.of());
+  }
+
+  /** Serves a peer's request. Thread-safe. */
+  public void setStandbyGroups(Call<StandbyRequest, Empty> call) {
+    store.setStandbyGroups(
+        call.getRequest().getServerId(),
+        call.getRequest().getGroupsList().stream()
+            .map(
+                group ->
+                    new GroupKey(
+                        group.getApplicationId(), ProtoConversions.fromProto(group.getPlacement())))
+            .toList());
+    call.respond(Empty.getDefaultInstance());
+  }
+
+  private void sendGroups(List<GroupKey> groups) {
+    Map<Address, StandbyRequest.Builder> requests = buildRequests(groups);
+    standbyPeers.stream()
+        .filter(peer -> !requests.containsKey(peer))
+        .forEach(peer -> sendRequest(peer, StandbyRequest.newBuilder()));
+    requests.forEach(this::sendRequest);
+    standbyPeers = requests.keySet();
+  }
+
+  private Map<Address, StandbyRequest.Builder> buildRequests(List<GroupKey> groups) {
+    Map<Address, StandbyRequest.Builder> requests = new LinkedHashMap<>();
+    for (GroupKey group : groups) {
+      for (Member peer : ownership.listPeers(group)) {
+        StandbyRequest.Builder request =
+            requests.computeIfAbsent(peer.address(), key -> StandbyRequest.newBuilder());
+        if (request.getGroupsCount() < MAX_GROUPS_PER_REQUEST) {
+          request.addGroups(
+              CachedGroup.newBuilder()
+                  .setApplicationId(group.applicationId())
+                  .setPlacement(ProtoConversions.toProto(group.placement())));
+        }
+      }
+    }
+    return requests;
+  }
+
+  private void sendRequest(Address peer, StandbyRequest.Builder builder) {
+    StandbyRequest request = builder.setServerId(ownServerId).build();
+    connections
+        .getConnection(peer)
+        .thenCompose(connection -> connection.call(Methods.SET_STANDBY, request, REQUEST_TIMEOUT))
+        .whenComplete(
+            (response, failure) -> {
+              if (failure != null) {
+                LOG.debug("No cache handoff to {}: {}", peer, Futures.describeFailure(failure));
+              }
+            });
+  }
+}

@@ -1,0 +1,95 @@
+package io.faro.server;
+
+import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.Durability;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.core.placement.Member;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.HeartbeatResponse;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Server 1 is the first candidate of {@code REPLICATED_GROUP}, and server 2 the second. */
+class CacheHandoffTest extends ClusterFixture {
+  private static final int BLOCK_COUNT = 10;
+
+  /** Its second copies on server 2 replace whatever that server need not cache. */
+  private static final GroupPlacement OTHER_GROUP =
+      new GroupPlacement(0, 0, 1, 0, 0, List.of(3, 2, 1), Durability.REPLICATED);
+
+  private TestClient second;
+
+  @BeforeEach
+  void startServers() {
+    cluster.startServers(3);
+    waitUntil(() -> coordinator.knowsCurrentMap(1) && coordinator.knowsCurrentMap(2));
+    second = cluster.connect(2);
+  }
+
+  @Test
+  void theSecondCandidateLoadsTheCachedGroupsOfTheNextWave() {
+    pushBlocks(cluster.connect(1));
+    pushBlocks(second);
+    overwriteSpareMemory();
+
+    coordinator.setOrders(1, HeartbeatResponse.newBuilder().setRestartsNext(true));
+
+    waitUntil(() -> getDiskReadBytes() >= BLOCK_COUNT * TestClient.BLOCK_BYTES);
+    overwriteSpareMemory();
+    assertThat(readsFromMemory()).isTrue();
+  }
+
+  @Test
+  void theSecondCandidateCachesWhatIsWrittenWhileTheFirstIsInMaintenance() {
+    coordinator.setStatus(1, Member.Status.MAINTENANCE);
+    waitUntil(() -> coordinator.knowsCurrentMap(2));
+
+    pushBlocks(second);
+    overwriteSpareMemory();
+
+    assertThat(readsFromMemory()).isTrue();
+  }
+
+  @Test
+  void theSecondCandidateOtherwiseCachesNothing() {
+    pushBlocks(second);
+    overwriteSpareMemory();
+
+    assertThat(readsFromMemory()).isFalse();
+  }
+
+  private void pushBlocks(TestClient client) {
+    for (int attemptId = 0; attemptId < BLOCK_COUNT; attemptId++) {
+      client.push(REPLICATED_GROUP, attemptId);
+    }
+    cluster.connect(2, Principal.of(Role.ADMIN)).call(Methods.FLUSH, Empty.getDefaultInstance());
+  }
+
+  private void overwriteSpareMemory() {
+    TestClient client = cluster.connect(2, Principal.ofApplication(second.applicationId() + 1));
+    TestClient admin = cluster.connect(2, Principal.of(Role.ADMIN));
+    for (int index = 0; index < 2 * TestCluster.BUFFER_BYTES / TestClient.BLOCK_BYTES; index++) {
+      client.push(OTHER_GROUP, index);
+      if (index % 8 == 0) {
+        admin.call(Methods.FLUSH, Empty.getDefaultInstance());
+      }
+    }
+  }
+
+  private boolean readsFromMemory() {
+    long startBytes = getDiskReadBytes();
+    assertThat(second.readAttempts()).hasSize(BLOCK_COUNT);
+    return getDiskReadBytes() == startBytes;
+  }
+
+  private long getDiskReadBytes() {
+    return cluster.getStatus(2).storage().diskReadBytes();
+  }
+}
