@@ -15,6 +15,7 @@ import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ServerStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,23 +69,69 @@ class UpgradeIT {
   }
 
   @Test
-  void pausesAtVersionThatIsMissingOrCannotStart() throws Exception {
+  void refusesBeforeAnyDrainWhatAHostCouldNotStart() throws Exception {
+    try (LocalCluster cluster = startCluster(1)) {
+      String upgrade = "upgrade start --target-version " + NEW;
+      runAdmin(cluster, upgrade).assertFailure(1, "4 of the processes", NEW + " is not installed");
+
+      Path library = Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      Path storageJar = Files.move(library.resolve("faro-storage.jar"), directory.resolve("moved"));
+      runAdmin(cluster, upgrade).assertFailure(1, "3 of the processes", "io/faro/storage");
+      Files.move(storageJar, library.resolve("faro-storage.jar"));
+
+      cluster.getNode("server-3").setOption("bufer-size", "64m");
+      runAdmin(cluster, "upgrade start").assertFailure(1, "server 'server-3'", "bufer-size");
+      cluster.getCoordinators().get(0).setOption("dead-timeout", "soon");
+      runAdmin(cluster, upgrade)
+          .assertFailure(1, "2 of the processes", "bufer-size", "dead-timeout");
+
+      assertThat(runAdmin(cluster, "upgrade status").output()).contains("No upgrade");
+      assertThat(cluster.getServers()).extracting(LocalNode::getStartCount).containsOnly(1);
+    }
+  }
+
+  @Test
+  void pausesAtVersionThatPassesItsCheckAndCannotStart() throws Exception {
     try (LocalCluster cluster = startCluster(1);
         TestApplication application = new TestApplication(cluster.getClientProperties(), "job")) {
+      Path library = Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
       TestApplication.Shuffle unread = application.writeShuffle();
       try (TestApplication.Load unused = application.startLoad()) {
-        runAdmin(cluster, "upgrade start --target-version " + NEW + " --wait")
-            .assertFailure(1, "paused", NEW, OLD);
-
-        Path library = Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+        cluster.getServers().forEach(LocalNode::hold);
+        runAdmin(cluster, "upgrade start --target-version " + NEW).assertSuccess();
         Files.delete(library.resolve("faro-storage.jar"));
-        runAdmin(cluster, "upgrade resume --wait").assertFailure(1, "paused", NEW, OLD);
+        cluster.getServers().forEach(LocalNode::release);
+        runAdmin(cluster, "upgrade status --wait").assertFailure(1, "paused", NEW, OLD);
 
         runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
       }
       assertThat(getServerVersions(cluster)).containsExactly(OLD, OLD, OLD);
       assertThat(cluster.getServers()).filteredOn(node -> node.getStartCount() == 1).hasSize(2);
       application.verifyShuffle(unread);
+    }
+  }
+
+  @Test
+  void rollsBackAfterRollingRestartAndKeepsThatVersionThroughAMisspeltOption() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(Clusters.createSpec(directory).serverCount(1).build())) {
+      Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      runAdmin(cluster, "upgrade start --target-version " + NEW + " --wait").assertSuccess();
+      runAdmin(cluster, "upgrade start --wait").assertSuccess();
+      assertThat(runAdmin(cluster, "upgrade rollback --wait").assertSuccess().output())
+          .contains("Rollback to " + OLD + " completed", "2 of 2 processes");
+      assertThat(getServerVersions(cluster)).containsExactly(OLD);
+
+      LocalNode server = cluster.getServers().get(0);
+      String validConfiguration = Files.readString(server.getConfigurationFile());
+      int startCount = server.getStartCount();
+      server.setOption("bufer-size", "64m");
+      server.kill();
+      await().atMost(Duration.ofMinutes(1)).until(() -> server.getStartCount() > startCount + 3);
+      Files.writeString(server.getConfigurationFile(), validConfiguration);
+      await().atMost(Duration.ofMinutes(1)).until(server::isReady);
+      cluster.awaitServing();
+      assertThat(getServerVersions(cluster)).containsExactly(OLD);
     }
   }
 

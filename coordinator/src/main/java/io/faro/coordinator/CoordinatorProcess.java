@@ -15,6 +15,7 @@ import io.faro.core.config.ConfigurationException;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.transport.AdminMethods;
+import io.faro.transport.VersionCheckHandler;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.ReloadingValue;
@@ -92,6 +93,14 @@ public final class CoordinatorProcess {
     }
   }
 
+  /** Throws {@link ConfigurationException} if a start with {@code configuration} would. */
+  public static void checkConfiguration(Configuration configuration) {
+    getAdvertisedAddress(configuration);
+    configuration.get(CoordinatorOptions.DATA_DIR);
+    KeyRing.load(configuration.get(CoordinatorOptions.CLUSTER_KEY_FILE));
+    Tls.forNode(configuration);
+  }
+
   /**
    * Serves until SIGTERM, an upgrade's restart order, removal from the group or a failure.
    *
@@ -163,6 +172,7 @@ public final class CoordinatorProcess {
               node,
               node.getGroup());
       service.start(rpcService);
+      VersionCheckHandler.register(rpcService, platform, lifecycle);
       rpcService.handle(AdminMethods.GET_COUNTERS, call -> call.respond(readCounters(rpcService)));
       try (RpcServer rpcServer = new RpcServer(platform, network, keyRing, rpcService)) {
         rpcServer.listen(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));

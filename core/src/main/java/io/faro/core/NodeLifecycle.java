@@ -19,6 +19,13 @@ public interface NodeLifecycle {
   /** Called when the node has started and serves requests. */
   void onReady();
 
+  /**
+   * Checks that the next start could use {@code version}. It may take seconds.
+   *
+   * @throws IOException if the version is not installed, or refuses the node's configuration
+   */
+  void checkVersion(String version) throws IOException;
+
   /** Called just before a planned exit, if the next start must use {@code targetVersion}. */
   void onUpgrade(String targetVersion) throws IOException;
 }

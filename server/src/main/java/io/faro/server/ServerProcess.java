@@ -9,6 +9,7 @@ import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.storage.file.FileAccess;
 import io.faro.storage.file.LocalFileAccess;
+import io.faro.transport.VersionCheckHandler;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.ReloadingValue;
 import io.faro.transport.http.HttpEndpoint;
@@ -38,6 +39,13 @@ public final class ServerProcess {
   private ServerProcess(Configuration configuration, NodeLifecycle lifecycle) {
     this.configuration = configuration;
     this.lifecycle = lifecycle;
+  }
+
+  /** Throws {@link ConfigurationException} if a start with {@code configuration} would. */
+  public static void checkConfiguration(Configuration configuration) {
+    ServerOptions.toSettings(configuration);
+    KeyRing.load(configuration.get(ServerOptions.CLUSTER_KEY_FILE));
+    Tls.forNode(configuration);
   }
 
   /**
@@ -90,7 +98,10 @@ public final class ServerProcess {
                 networkDecorator.apply(network),
                 fileDecorator.apply(files),
                 keyRing,
-                WarmUp::start)
+                (service, store) -> {
+                  VersionCheckHandler.register(service, platform, lifecycle);
+                  return WarmUp.start(service, store);
+                })
             .join();
     stopSignal.thenRun(server::requestStop);
     startHttpEndpoint(server, platform, network, keyRing);

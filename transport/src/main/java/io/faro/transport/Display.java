@@ -108,7 +108,7 @@ public final class Display {
 
   private static String formatUpgradeKind(UpgradeStatus upgrade) {
     if (upgrade.getRollback()) {
-      return "Rollback";
+      return "Rollback to " + upgrade.getTargetVersion();
     }
     return upgrade.getTargetVersion().isEmpty()
         ? "Rolling restart"

@@ -6,6 +6,7 @@ import static io.faro.transport.auth.Role.CLIENT;
 import static io.faro.transport.auth.Role.CLUSTER;
 import static io.faro.transport.auth.Role.MONITOR;
 
+import io.faro.transport.proto.CheckVersionRequest;
 import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.CorruptionReport;
@@ -86,6 +87,8 @@ public final class Methods {
           APPLICATION,
           CLUSTER,
           ADMIN);
+  public static final Method<CheckVersionRequest, Empty> CHECK_VERSION =
+      Method.of(60, "check_version", CheckVersionRequest::parser, Empty::parser, CLUSTER);
 
   // Served by coordinators.
   public static final Method<RegisterServerRequest, RegisterServerResponse> REGISTER_SERVER =

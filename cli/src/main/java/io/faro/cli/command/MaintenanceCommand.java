@@ -1,9 +1,8 @@
 package io.faro.cli.command;
 
 import static io.faro.cli.command.CommandFailure.EXIT_FAILED;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
+import io.faro.core.placement.Waves;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Display;
 import io.faro.transport.proto.AcquireLockRequest;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -215,18 +213,14 @@ final class MaintenanceCommand {
   }
 
   private static List<List<String>> planWaves(List<ServerStatus> servers, int waveSize) {
-    List<List<String>> waves = new ArrayList<>();
-    for (List<ServerStatus> domain :
+    List<ServerStatus> eligible =
         servers.stream()
             .filter(server -> server.getStatus() != MemberStatus.MEMBER_STATUS_DEAD)
             .filter(server -> server.getStatus() != MemberStatus.MEMBER_STATUS_DECOMMISSIONING)
-            .collect(groupingBy(ServerStatus::getDomain, TreeMap::new, toList()))
-            .values()) {
-      for (int start = 0; start < domain.size(); start += waveSize) {
-        waves.add(domain.stream().skip(start).limit(waveSize).map(ServerStatus::getName).toList());
-      }
-    }
-    return waves;
+            .toList();
+    return Waves.planWaves(eligible, ServerStatus::getDomain, waveSize).stream()
+        .map(wave -> wave.stream().map(ServerStatus::getName).toList())
+        .toList();
   }
 
   private static void runRestartCommand(String executable, List<String> wave)

@@ -3,13 +3,18 @@ package io.faro.cli.command;
 import io.faro.cli.output.StatusText;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Display;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ResumeUpgradeRequest;
+import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import java.time.Duration;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +37,7 @@ final class UpgradeCommand {
         names = "--wait",
         description =
             "Show progress until the upgrade completes or pauses, and exit with 1 if a failure"
-                + " paused it. Interrupting the command does not affect the upgrade.")
+                + " paused it or a process runs another version. Interrupting the command does not affect the upgrade.")
     boolean wait;
 
     @Option(
@@ -55,7 +60,30 @@ final class UpgradeCommand {
                   output)
               : status;
       output.printResult(result, StatusText.formatUpgrade(result));
-      return wait && result.getFailed() ? CommandFailure.EXIT_FAILED : 0;
+      return wait && (result.getFailed() || !checkVersions(result))
+          ? CommandFailure.EXIT_FAILED
+          : 0;
+    }
+
+    /** Returns false, and names them, if live processes lack the target of a completed upgrade. */
+    private boolean checkVersions(UpgradeStatus upgrade) {
+      String target = upgrade.getTargetVersion();
+      if (upgrade.getState() != UpgradeState.UPGRADE_STATE_COMPLETED || target.isEmpty()) {
+        return true;
+      }
+      ClusterStatus cluster = connection.getClient().getStatus();
+      Map<String, String> versionsByName = new TreeMap<>();
+      cluster.getServersList().stream()
+          .filter(ServerStatus::getLive)
+          .forEach(server -> versionsByName.put(server.getName(), server.getVersion()));
+      cluster.getCoordinatorsList().stream()
+          .filter(member -> member.getState() != CoordinatorState.COORDINATOR_STATE_UNREACHABLE)
+          .forEach(member -> versionsByName.put(member.getAddress(), member.getVersion()));
+      versionsByName.values().removeIf(target::equals);
+      if (!versionsByName.isEmpty()) {
+        output.printProgress("These do not run version " + target + ": " + versionsByName);
+      }
+      return versionsByName.isEmpty();
     }
 
     private static boolean isIdle(UpgradeStatus status) {
@@ -78,7 +106,8 @@ final class UpgradeCommand {
       name = "start",
       description = {
         "Start an upgrade, or without --target-version a rolling restart of the servers.",
-        "Each wave drains servers of one upgrade domain, restarts them and verifies them."
+        "Every host first confirms the version and its configuration."
+            + " Each wave drains servers of one upgrade domain, restarts them and verifies them."
             + " Coordinators are upgraded last."
       })
   int startUpgrade(
@@ -143,7 +172,7 @@ final class UpgradeCommand {
 
   @Command(
       name = "rollback",
-      description = "Return each upgraded process to its previous version, in waves.")
+      description = "Return every process to the last finalized version, in waves.")
   int rollBackUpgrade(@Mixin Progress progress) throws InterruptedException {
     return progress.report(
         progress.connection.call(AdminMethods.ROLL_BACK_UPGRADE, Empty.getDefaultInstance()));

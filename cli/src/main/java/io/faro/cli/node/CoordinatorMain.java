@@ -1,7 +1,7 @@
 package io.faro.cli.node;
 
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.coordinator.CoordinatorProcess;
-import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.transport.net.Network;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -12,25 +12,26 @@ public final class CoordinatorMain {
   private CoordinatorMain() {}
 
   public static void main(String[] args) {
-    System.exit(runCoordinator(() -> NodeRunner.readConfigurationFile(args)));
+    run(args, UnaryOperator.identity());
   }
 
   /** As {@link #main}, with a decorator of the coordinator's RPC connections. */
   public static void run(String[] args, UnaryOperator<Network> decorateNetwork) {
-    System.exit(runCoordinator(() -> NodeRunner.readConfigurationFile(args), decorateNetwork));
+    System.exit(
+        NodeRunner.runNode(
+            NodeKind.COORDINATOR,
+            args,
+            (configuration, lifecycle) ->
+                CoordinatorProcess.run(configuration, decorateNetwork, lifecycle)));
   }
 
   /** Runs a coordinator with the options in {@code entries}, and returns its exit code. */
   public static int runCoordinator(Supplier<Map<String, String>> entries) {
-    return runCoordinator(entries, UnaryOperator.identity());
-  }
-
-  private static int runCoordinator(
-      Supplier<Map<String, String>> entries, UnaryOperator<Network> decorateNetwork) {
     return NodeRunner.runNode(
+        NodeKind.COORDINATOR,
         entries,
-        CoordinatorOptions.ALL,
+        null,
         (configuration, lifecycle) ->
-            CoordinatorProcess.run(configuration, decorateNetwork, lifecycle));
+            CoordinatorProcess.run(configuration, UnaryOperator.identity(), lifecycle));
   }
 }

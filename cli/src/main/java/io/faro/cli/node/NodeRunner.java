@@ -6,16 +6,16 @@ import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import ch.qos.logback.classic.Level;
 import io.faro.cli.config.Logging;
 import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.cli.supervisor.PidFile;
 import io.faro.cli.supervisor.StateDirectory;
+import io.faro.cli.supervisor.VersionCheck;
 import io.faro.core.NodeLifecycle;
 import io.faro.core.Version;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.ConfigurationException;
-import io.faro.core.config.Option;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
@@ -24,34 +24,53 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The start-up that servers and coordinators share, and their side of the supervisor protocol. */
-final class NodeRunner implements NodeLifecycle {
+public final class NodeRunner implements NodeLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRunner.class);
 
   /** Null if the node has no supervisor. */
   private final @Nullable StateDirectory state;
 
-  private NodeRunner(@Nullable StateDirectory state) {
+  private final NodeKind kind;
+  private final Supplier<Map<String, String>> entries;
+
+  /** Null if the options do not come from one file, as they do under a supervisor. */
+  private final @Nullable Path configurationFile;
+
+  private NodeRunner(
+      @Nullable StateDirectory state,
+      NodeKind kind,
+      Supplier<Map<String, String>> entries,
+      @Nullable Path configurationFile) {
     this.state = state;
+    this.kind = kind;
+    this.entries = entries;
+    this.configurationFile = configurationFile;
   }
 
-  /** Reads the configuration file that is the only argument of a node's main class. */
-  static Map<String, String> readConfigurationFile(String[] args) {
+  /** Runs {@code node} with the configuration file that is the only one of {@code args}. */
+  public static int runNode(
+      NodeKind kind, String[] args, ToIntBiFunction<Configuration, NodeLifecycle> node) {
     if (args.length != 1) {
-      throw new ConfigurationException("expected one argument, the configuration file");
+      System.err.println("expected one argument, the configuration file");
+      return EXIT_MISCONFIGURED;
     }
-    return PropertiesFiles.read(Path.of(args[0]));
+    Path file = Path.of(args[0]);
+    return runNode(kind, () -> PropertiesFiles.read(file), file, node);
   }
 
   /** Validates {@code entries}, runs {@code node} until it stops, and returns its exit code. */
   static int runNode(
+      NodeKind kind,
       Supplier<Map<String, String>> entries,
-      List<Option<?>> options,
+      @Nullable Path configurationFile,
       ToIntBiFunction<Configuration, NodeLifecycle> node) {
     Logging.configure(Level.INFO);
     String statePath = System.getenv(StateDirectory.ENVIRONMENT_VARIABLE);
     StateDirectory state = statePath == null ? null : new StateDirectory(Path.of(statePath));
     try (PidFile unused = state == null ? null : PidFile.acquire(state.getNodePidFile())) {
-      return node.applyAsInt(Configuration.parse(entries.get(), options), new NodeRunner(state));
+      return node.applyAsInt(
+          Configuration.parse(entries.get(), CheckMain.getOptions(kind)),
+          new NodeRunner(state, kind, entries, configurationFile));
     } catch (ConfigurationException e) {
       LOG.error("Invalid configuration: {}", e.getMessage());
       return EXIT_MISCONFIGURED;
@@ -72,6 +91,16 @@ final class NodeRunner implements NodeLifecycle {
       }
     } catch (IOException e) {
       LOG.error("Cannot report readiness to the supervisor: {}", e.toString());
+    }
+  }
+
+  /** Without a supervisor, another tool installs versions, so only this one can be checked. */
+  @Override
+  public void checkVersion(String version) throws IOException {
+    if (version.equals(Version.CURRENT)) {
+      CheckMain.checkConfiguration(kind, entries);
+    } else if (state != null && configurationFile != null) {
+      VersionCheck.checkVersion(kind, version, configurationFile);
     }
   }
 

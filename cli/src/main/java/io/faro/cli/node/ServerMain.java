@@ -1,6 +1,6 @@
 package io.faro.cli.node;
 
-import io.faro.server.ServerOptions;
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.server.ServerProcess;
 import io.faro.storage.file.FileAccess;
 import io.faro.transport.net.Network;
@@ -13,7 +13,7 @@ public final class ServerMain {
   private ServerMain() {}
 
   public static void main(String[] args) {
-    System.exit(runServer(() -> NodeRunner.readConfigurationFile(args)));
+    System.exit(NodeRunner.runNode(NodeKind.SERVER, args, ServerProcess::run));
   }
 
   /** As {@link #main}, with decorators of the server's files and network. */
@@ -22,22 +22,15 @@ public final class ServerMain {
       UnaryOperator<FileAccess> decorateFiles,
       UnaryOperator<Network> decorateNetwork) {
     System.exit(
-        runServer(() -> NodeRunner.readConfigurationFile(args), decorateFiles, decorateNetwork));
+        NodeRunner.runNode(
+            NodeKind.SERVER,
+            args,
+            (configuration, lifecycle) ->
+                ServerProcess.run(configuration, decorateFiles, decorateNetwork, lifecycle)));
   }
 
   /** Runs a server with the options in {@code entries}, and returns its exit code. */
   public static int runServer(Supplier<Map<String, String>> entries) {
-    return runServer(entries, UnaryOperator.identity(), UnaryOperator.identity());
-  }
-
-  private static int runServer(
-      Supplier<Map<String, String>> entries,
-      UnaryOperator<FileAccess> decorateFiles,
-      UnaryOperator<Network> decorateNetwork) {
-    return NodeRunner.runNode(
-        entries,
-        ServerOptions.ALL,
-        (configuration, lifecycle) ->
-            ServerProcess.run(configuration, decorateFiles, decorateNetwork, lifecycle));
+    return NodeRunner.runNode(NodeKind.SERVER, entries, null, ServerProcess::run);
   }
 }

@@ -181,6 +181,7 @@ public final class Supervisor {
             .redirectOutput(output)
             .redirectErrorStream(true);
     builder.environment().put(StateDirectory.ENVIRONMENT_VARIABLE, state.path().toString());
+    builder.environment().putAll(VersionCheck.getEnvironment(launcher));
     process = builder.start();
     startCount++;
     startListener.accept(process);
@@ -210,6 +211,7 @@ public final class Supervisor {
     LOG.info("{}: process {} exited with code {}", state.path(), running.pid(), exitCode);
     boolean failed = exitCode != NodeLifecycle.EXIT_STOPPED;
     boolean startFailed = failed && !state.exists(READY_VERSION);
+    versionSelector.recordExit(exitCode, state.exists(READY_VERSION));
     if (failed && versionSelector.isOnTrial()) {
       versionSelector.recordTrialFailure();
     } else if (exitCode == NodeLifecycle.EXIT_REMOVED

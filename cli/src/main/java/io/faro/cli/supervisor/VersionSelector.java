@@ -4,6 +4,7 @@ import static io.faro.cli.supervisor.StateDirectory.VersionFile.STABLE_VERSION;
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.TRIAL_VERSION;
 
+import io.faro.core.NodeLifecycle;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -23,6 +24,7 @@ final class VersionSelector {
   private final String initialVersion;
   private final Predicate<String> isInstalled;
   private int trialFailureCount;
+  private boolean trialWasReady;
 
   VersionSelector(StateDirectory state, String initialVersion, Predicate<String> isInstalled) {
     this.state = state;
@@ -65,6 +67,21 @@ final class VersionSelector {
       state.delete(TRIAL_VERSION);
     }
     trialFailureCount = 0;
+    trialWasReady = false;
+  }
+
+  /**
+   * Ends the trial if the version has served, and now stops as planned or refuses a changed
+   * configuration. Neither is a reason to return to the stable version, which after a rollback is
+   * the rejected one.
+   */
+  void recordExit(int exitCode, boolean wasReady) throws IOException {
+    trialWasReady |= wasReady && isOnTrial();
+    if (trialWasReady
+        && (exitCode == NodeLifecycle.EXIT_STOPPED
+            || exitCode == NodeLifecycle.EXIT_MISCONFIGURED)) {
+      confirmTrial();
+    }
   }
 
   /** Records that the version on trial exited with an error. */
@@ -84,5 +101,6 @@ final class VersionSelector {
         state.read(STABLE_VERSION).orElse(""));
     state.delete(TRIAL_VERSION);
     trialFailureCount = 0;
+    trialWasReady = false;
   }
 }

@@ -16,6 +16,8 @@ import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
+import io.faro.transport.proto.CheckVersionRequest;
+import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
@@ -249,7 +251,8 @@ public final class CoordinatorService {
     }
     if (leader == null && term != 0) {
       LOG.info("Leading in term {}", term);
-      leader = new Leader(settings, platform, loop, this::probeServer, log, group);
+      leader =
+          new Leader(settings, platform, loop, this::probeServer, this::checkVersion, log, group);
       leaderTerm = term;
     }
     return Optional.ofNullable(leader);
@@ -257,6 +260,10 @@ public final class CoordinatorService {
 
   private CompletableFuture<Empty> probeServer(Address address, VerifyRequest request) {
     return callOnce(Role.CLUSTER, address, Methods.VERIFY, request);
+  }
+
+  private CompletableFuture<Empty> checkVersion(Address address, CheckVersionRequest request) {
+    return callOnce(Role.CLUSTER, address, Methods.CHECK_VERSION, request);
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> callOnce(

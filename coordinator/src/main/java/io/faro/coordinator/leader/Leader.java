@@ -17,6 +17,7 @@ import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.ReplicatedLog;
 import io.faro.coordinator.state.StateWriter;
+import io.faro.coordinator.upgrade.Preflight;
 import io.faro.coordinator.upgrade.UpcomingServers;
 import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.coordinator.upgrade.UpgradeController;
@@ -70,6 +71,7 @@ final class Leader {
       Platform platform,
       EventLoop loop,
       ServerVerifier.Prober prober,
+      Preflight.Checker checker,
       ReplicatedLog log,
       CoordinatorGroup group) {
     this.loop = loop;
@@ -84,7 +86,14 @@ final class Leader {
     locks = new MaintenanceLocks(settings, clock, writer, membership, applications, verifier);
     serverAdministration = new ServerAdministration(state, membership, locks, applications);
     groupAdministration = new GroupAdministration(writer, group);
-    upgradeCommands = new UpgradeCommands(settings, clock, writer, locks, group);
+    upgradeCommands =
+        new UpgradeCommands(
+            settings,
+            clock,
+            writer,
+            locks,
+            group,
+            new Preflight(clock, state, membership, group, checker));
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
     fleetLoad = computeFleetLoad();

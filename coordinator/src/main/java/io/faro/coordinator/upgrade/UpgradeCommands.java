@@ -2,10 +2,8 @@ package io.faro.coordinator.upgrade;
 
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.maintenance.MaintenanceLocks;
-import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.LockRecord;
-import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
@@ -13,7 +11,6 @@ import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
-import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
@@ -22,12 +19,10 @@ import io.faro.transport.proto.TargetVersionResponse;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,23 +37,26 @@ public final class UpgradeCommands {
   private final StateWriter writer;
   private final ClusterState state;
   private final MaintenanceLocks locks;
-  private final CoordinatorGroup group;
+  private final FleetVersions versions;
+  private final Preflight preflight;
 
   public UpgradeCommands(
       CoordinatorSettings settings,
       LeaderClock clock,
       StateWriter writer,
       MaintenanceLocks locks,
-      CoordinatorGroup group) {
+      CoordinatorGroup group,
+      Preflight preflight) {
     this.settings = settings;
     this.clock = clock;
     this.writer = writer;
     this.state = writer.getState();
     this.locks = locks;
-    this.group = group;
+    this.versions = new FleetVersions(state, group);
+    this.preflight = preflight;
   }
 
-  /** Starts an upgrade. It may replace a paused one, whose rollback versions it then keeps. */
+  /** Starts an upgrade. It may replace a paused one. */
   public void startUpgrade(StartUpgradeRequest request) {
     Checks.checkIdentifier("request_id", request.getRequestId());
     Limits.checkRange("wave_size", request.getWaveSize(), 0, MAX_WAVE_SIZE);
@@ -87,11 +85,18 @@ public final class UpgradeCommands {
     if (state.getServers().isEmpty()) {
       throw Checks.newPreconditionFailure("the cluster has no server");
     }
+    List<UpgradeStep> steps =
+        versions.listProcesses().stream()
+            .filter(step -> step.getServerId() != 0 || !targetVersion.isEmpty())
+            .map(step -> step.toBuilder().setTargetVersion(targetVersion).build())
+            .toList();
+    preflight.confirmSteps(steps);
     UpgradeStatus.Builder status =
         newStatus()
+            .setFinalizedVersion(versions.findFinalizedVersion(targetVersion))
             .setTargetVersion(targetVersion)
             .setWaveSize(request.getWaveSize() == 0 ? DEFAULT_WAVE_SIZE : request.getWaveSize())
-            .addAllSteps(planSteps(targetVersion, previous));
+            .addAllSteps(steps);
     LOG.info("Upgrade {} to version '{}' starts", status.getUpgradeId(), targetVersion);
     writeUpgrade(
         UpgradeRecord.newBuilder()
@@ -127,6 +132,7 @@ public final class UpgradeCommands {
     if (status.getState() == UpgradeState.UPGRADE_STATE_RUNNING) {
       return;
     }
+    preflight.confirmSteps(status.getStepsList());
     for (UpgradeStep.Builder step : status.getStepsBuilderList()) {
       if (step.getState() == StepState.STEP_STATE_FAILED) {
         step.setState(StepState.STEP_STATE_PENDING).setRetry(true).clearDetail();
@@ -138,7 +144,7 @@ public final class UpgradeCommands {
             request.getMaxWaves() == 0 ? 0 : status.getWavesCount() + request.getMaxWaves()));
   }
 
-  /** Replaces the upgrade with one that returns each process it touched to its previous version. */
+  /** Replaces the upgrade with one that returns every process to the last finalized version. */
   public void rollBackUpgrade() {
     UpgradeRecord.Builder upgrade =
         editUpgrade(
@@ -147,33 +153,40 @@ public final class UpgradeCommands {
             UpgradeState.UPGRADE_STATE_PAUSED,
             UpgradeState.UPGRADE_STATE_COMPLETED);
     UpgradeStatus previous = upgrade.getStatus();
-    if (previous.getRollback()) {
+    String version = versions.findFinalizedVersion("");
+    if (previous.getRollback() && previous.getState() == UpgradeState.UPGRADE_STATE_RUNNING) {
       return;
     }
-    UpgradeStatus.Builder status =
-        newStatus().setRollback(true).setWaveSize(previous.getWaveSize());
-    for (UpgradeStep step : previous.getStepsList()) {
-      if (!step.getTargetVersion().isEmpty()
-          && !step.getTargetVersion().equals(step.getFromVersion())) {
-        boolean unverified =
-            step.getDrainedIncarnation() != 0 && step.getState() != StepState.STEP_STATE_DONE;
-        status.addSteps(
-            UpgradeStep.newBuilder()
-                .setServerId(step.getServerId())
-                .setName(step.getName())
-                .setFromVersion(step.getTargetVersion())
-                .setTargetVersion(step.getFromVersion())
-                .setRetry(unverified));
-      }
+    if (version.isEmpty()) {
+      throw Checks.newPreconditionFailure(
+          "no earlier version is recorded; name one with 'faro upgrade start --target-version'");
     }
-    List<String> versions =
-        status.getStepsList().stream().map(UpgradeStep::getTargetVersion).distinct().toList();
-    status.setTargetVersion(String.join(", ", versions));
+    List<UpgradeStep> steps = planRollback(previous, version);
+    boolean unchanged =
+        steps.stream().allMatch(step -> step.getFromVersion().equals(version) && !step.getRetry());
+    if (unchanged
+        && previous.getRollback()
+        && previous.getState() == UpgradeState.UPGRADE_STATE_COMPLETED) {
+      return;
+    }
+    if (unchanged && previous.getTargetVersion().isEmpty()) {
+      throw Checks.newPreconditionFailure(
+          "every process runs version %s, the last finalized one; to stop a rolling restart, pause it"
+              .formatted(version));
+    }
+    preflight.confirmSteps(steps);
+    UpgradeStatus.Builder status =
+        newStatus()
+            .setRollback(true)
+            .setTargetVersion(version)
+            .setFinalizedVersion(version)
+            .setWaveSize(previous.getWaveSize())
+            .addAllSteps(steps);
     LockRecord lock = state.findLock(MaintenanceLocks.UPGRADE_LOCK_ID);
     if (lock != null) {
       locks.removeLock(lock);
     }
-    LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), versions);
+    LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), version);
     writeUpgrade(upgrade.setStatus(status).clearWaveLimit());
   }
 
@@ -184,23 +197,29 @@ public final class UpgradeCommands {
             "finalized",
             UpgradeState.UPGRADE_STATE_COMPLETED,
             UpgradeState.UPGRADE_STATE_FINALIZED);
-    List<RegisterServerRequest> registrations =
-        state.getServers().stream()
-            .filter(server -> !server.getDead())
-            .map(ServerRecord::getRegistration)
-            .toList();
-    List<String> versions =
-        registrations.stream().map(RegisterServerRequest::getVersion).distinct().toList();
-    if (versions.size() > 1) {
+    List<String> runningVersions = versions.listRunningVersions();
+    String targetVersion = FleetVersions.findCommonTarget(upgrade.getStatus());
+    if (runningVersions.size() != 1
+        || (upgrade.getStatus().getState() == UpgradeState.UPGRADE_STATE_COMPLETED
+            && !targetVersion.isEmpty()
+            && !runningVersions.contains(targetVersion))) {
       throw Checks.newPreconditionFailure(
-          "the servers run versions " + versions + "; upgrade the remaining ones first");
+          "the servers and coordinators run versions %s; first run 'faro upgrade start --target-version' with the one to keep"
+              .formatted(runningVersions));
     }
     int diskFormat =
-        registrations.stream().mapToInt(RegisterServerRequest::getMaxDiskFormat).min().orElse(0);
+        state.getServers().stream()
+            .filter(server -> !server.getDead())
+            .mapToInt(server -> server.getRegistration().getMaxDiskFormat())
+            .min()
+            .orElse(0);
     if (diskFormat > state.getCluster().getDiskFormat()) {
       writer.writeCluster(state.getCluster().toBuilder().setDiskFormat(diskFormat));
     }
-    upgrade.getStatusBuilder().setState(UpgradeState.UPGRADE_STATE_FINALIZED);
+    upgrade
+        .getStatusBuilder()
+        .setState(UpgradeState.UPGRADE_STATE_FINALIZED)
+        .setFinalizedVersion(runningVersions.get(0));
     writeUpgrade(upgrade);
   }
 
@@ -222,39 +241,25 @@ public final class UpgradeCommands {
     return response.build();
   }
 
-  private List<UpgradeStep> planSteps(String targetVersion, UpgradeStatus previous) {
-    List<UpgradeStep.Builder> steps = new ArrayList<>();
-    state.getServers().stream()
-        .sorted(Comparator.comparingInt(server -> server.getMember().getDomain()))
-        .forEach(
-            server ->
-                steps.add(
-                    UpgradeStep.newBuilder()
-                        .setServerId(Membership.getId(server))
-                        .setName(Membership.getName(server))
-                        .setFromVersion(server.getRegistration().getVersion())));
-    if (!targetVersion.isEmpty()) {
-      group
-          .listMembers()
-          .forEach(
-              member ->
-                  steps.add(
-                      UpgradeStep.newBuilder()
-                          .setName(member.getAddress())
-                          .setFromVersion(member.getVersion())));
-    }
-    Map<String, String> rollbackVersionsByName = new HashMap<>();
-    if (previous.getState() == UpgradeState.UPGRADE_STATE_PAUSED && !previous.getRollback()) {
-      previous
-          .getStepsList()
-          .forEach(step -> rollbackVersionsByName.put(step.getName(), step.getFromVersion()));
-    }
-    return steps.stream()
+  /** A process that was ordered to change its version, and is not verified, restarts first. */
+  private List<UpgradeStep> planRollback(UpgradeStatus previous, String version) {
+    Set<String> unverifiedNames =
+        previous.getStepsList().stream()
+            .filter(step -> step.getState() != StepState.STEP_STATE_DONE)
+            .filter(
+                step ->
+                    (previous.getRollback() && step.getRetry())
+                        || (step.getDrainedIncarnation() != 0
+                            && !(step.getFromVersion().equals(version)
+                                && FleetVersions.getExpectedVersion(step).equals(version))))
+            .map(UpgradeStep::getName)
+            .collect(Collectors.toSet());
+    return versions.listProcesses().stream()
         .map(
             step ->
-                step.setTargetVersion(targetVersion)
-                    .setFromVersion(
-                        rollbackVersionsByName.getOrDefault(step.getName(), step.getFromVersion()))
+                step.toBuilder()
+                    .setTargetVersion(version)
+                    .setRetry(unverifiedNames.contains(step.getName()))
                     .build())
         .toList();
   }

@@ -12,7 +12,7 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
-import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.core.placement.Waves;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
@@ -52,6 +52,7 @@ public final class UpgradeController {
   private final ServerVerifier verifier;
   private final Applications applications;
   private final CoordinatorUpgrader coordinatorUpgrader;
+  private final FleetVersions versions;
   private UpcomingServers upcomingServers = UpcomingServers.NONE;
   private String waitingReason = "";
   private long lastWaveEndMillis;
@@ -73,6 +74,7 @@ public final class UpgradeController {
     this.verifier = verifier;
     this.applications = applications;
     this.coordinatorUpgrader = new CoordinatorUpgrader(clock, writer, group);
+    this.versions = new FleetVersions(state, group);
   }
 
   /** Takes every step that the current state allows. */
@@ -154,7 +156,7 @@ public final class UpgradeController {
     }
     VerificationResult versionResult =
         VerificationResult.checkVersion(
-            server.getRegistration().getVersion(), step.getTargetVersion());
+            server.getRegistration().getVersion(), FleetVersions.getExpectedVersion(step));
     if (!versionResult.equals(VerificationResult.PASSED)) {
       return versionResult;
     }
@@ -177,11 +179,11 @@ public final class UpgradeController {
     if (!waves.isEmpty()) {
       List<UpgradeStep.Builder> wave = waves.get(0);
       if (!editor.pauseAtWaveLimit()) {
-        findWaveObstacle(editor, wave)
+        findBlockingReason(editor, wave)
             .or(() -> tryStartWave(editor, wave))
             .ifPresent(editor::setWaitingReason);
       }
-    } else if (!coordinatorUpgrader.startNextRestart(editor)) {
+    } else if (!coordinatorUpgrader.startNextRestart(editor) && !reopenSteps(editor)) {
       for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
         step.setState(StepState.STEP_STATE_SKIPPED)
             .setDetail("it is dead, decommissioning or removed");
@@ -192,6 +194,33 @@ public final class UpgradeController {
           .setEndEpochMillis(clock.getEpochMillis());
       LOG.info("Upgrade {} is complete", editor.getStatus().getUpgradeId());
     }
+  }
+
+  /**
+   * Looks for processes that run another version than the finished plan expects. One that joined
+   * meanwhile gets a step, and one that went back fails its step. Returns whether there were any.
+   */
+  private boolean reopenSteps(UpgradeEditor editor) {
+    String targetVersion = FleetVersions.findCommonTarget(editor.getStatus());
+    Map<String, UpgradeStep.Builder> stepsByName = new HashMap<>();
+    editor.getStatus().getStepsBuilderList().forEach(step -> stepsByName.put(step.getName(), step));
+    boolean reopened = false;
+    for (UpgradeStep process : versions.listRunningProcesses()) {
+      UpgradeStep.Builder step = stepsByName.get(process.getName());
+      VerificationResult result =
+          VerificationResult.checkVersion(process.getFromVersion(), targetVersion);
+      if (result.equals(VerificationResult.PASSED)) {
+        continue;
+      }
+      if (step == null) {
+        editor.getStatus().addSteps(process.toBuilder().setTargetVersion(targetVersion));
+        reopened = true;
+      } else if (step.getState() == StepState.STEP_STATE_DONE) {
+        editor.applyVerificationResult(step, result, false);
+        reopened = true;
+      }
+    }
+    return reopened;
   }
 
   /**
@@ -209,19 +238,13 @@ public final class UpgradeController {
     List<List<UpgradeStep.Builder>> waves = new ArrayList<>();
     List<UpgradeStep.Builder> pending = editor.listServerSteps(StepState.STEP_STATE_PENDING);
     for (boolean retry : List.of(true, false)) {
-      Map<Integer, List<UpgradeStep.Builder>> lastWavesByDomain = new HashMap<>();
-      for (UpgradeStep.Builder step : pending) {
-        if (step.getRetry() == retry && isEligible(step)) {
-          int domain = getServer(step).getMember().getDomain();
-          List<UpgradeStep.Builder> wave = lastWavesByDomain.get(domain);
-          if (wave == null || wave.size() == editor.getStatus().getWaveSize()) {
-            wave = new ArrayList<>();
-            lastWavesByDomain.put(domain, wave);
-            waves.add(wave);
-          }
-          wave.add(step);
-        }
-      }
+      waves.addAll(
+          Waves.planWaves(
+              pending.stream()
+                  .filter(step -> step.getRetry() == retry && isEligible(step))
+                  .toList(),
+              step -> getServer(step).getMember().getDomain(),
+              editor.getStatus().getWaveSize()));
     }
     return waves;
   }
@@ -239,7 +262,8 @@ public final class UpgradeController {
     return step.getRetry() && step.getDrainedIncarnation() == 0;
   }
 
-  private Optional<String> findWaveObstacle(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
+  private Optional<String> findBlockingReason(
+      UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
     if (applications.hasDiskDurability()) {
       long durationMillis = Math.min(editor.getRestartTimeoutMillis(), editor.getLastWaveMillis());
       long remainingMillis =
@@ -272,7 +296,10 @@ public final class UpgradeController {
           LockedServer.newBuilder()
               .setServerId(step.getServerId())
               .setIncarnation(chooseDrainedIncarnation(step))
-              .setTargetVersion(step.getTargetVersion()));
+              .setTargetVersion(
+                  runsExpectedVersion(step)
+                      ? step.getTargetVersion()
+                      : FleetVersions.getExpectedVersion(step)));
     }
     Optional<String> obstacle = locks.tryAcquire(lock, wave.stream().map(this::getServer).toList());
     if (obstacle.isEmpty()) {
@@ -294,12 +321,16 @@ public final class UpgradeController {
    * target version, that is the earlier one, so the server is verified and not restarted again.
    */
   private long chooseDrainedIncarnation(UpgradeStepOrBuilder step) {
-    RegisterServerRequest registration = getServer(step).getRegistration();
-    return step.getDrainedIncarnation() != 0
-            && VerificationResult.checkVersion(registration.getVersion(), step.getTargetVersion())
-                .equals(VerificationResult.PASSED)
+    return step.getDrainedIncarnation() != 0 && runsExpectedVersion(step)
         ? step.getDrainedIncarnation()
-        : registration.getIncarnation();
+        : getServer(step).getRegistration().getIncarnation();
+  }
+
+  private boolean runsExpectedVersion(UpgradeStepOrBuilder step) {
+    return getServer(step)
+        .getRegistration()
+        .getVersion()
+        .equals(FleetVersions.getExpectedVersion(step));
   }
 
   private void updateUpcomingServers(UpgradeEditor editor) {

@@ -8,6 +8,7 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.core.Address;
 import io.faro.transport.auth.KeyRing;
+import io.faro.transport.proto.CheckVersionRequest;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
@@ -137,7 +138,15 @@ final class FakeCluster {
   }
 
   private Leader newLeader() {
-    return new Leader(SETTINGS, time, time, this::probe, log, group);
+    return new Leader(SETTINGS, time, time, this::probe, this::checkVersion, log, group);
+  }
+
+  private CompletableFuture<Empty> checkVersion(Address address, CheckVersionRequest request) {
+    return servers.stream()
+        .filter(server -> server.address.equals(address.toString()))
+        .findFirst()
+        .map(server -> server.checkVersion(request.getVersion()))
+        .orElse(CompletableFuture.completedFuture(Empty.getDefaultInstance()));
   }
 
   private CompletableFuture<Empty> probe(Address address, VerifyRequest request) {

@@ -6,6 +6,7 @@ import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.DrainOrder;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
@@ -34,6 +35,9 @@ final class FakeServer {
   Set<String> unstartableVersions = Set.of();
   boolean supervised = true;
   String mountPoint = "/mnt/disk";
+  boolean checksVersions = true;
+  CompletableFuture<Empty> checkResult =
+      CompletableFuture.completedFuture(Empty.getDefaultInstance());
   boolean silent;
   boolean writesCheckpoint = true;
   String drainFailure = "";
@@ -87,6 +91,17 @@ final class FakeServer {
     sendRequest();
     checkpointIncarnation = writesCheckpoint ? incarnation : 0;
     running = false;
+  }
+
+  CompletableFuture<Empty> checkVersion(String checkedVersion) {
+    if (!checksVersions) {
+      return CompletableFuture.failedFuture(
+          new RpcException(ErrorCode.ERROR_CODE_UNKNOWN_METHOD, "unknown"));
+    }
+    return installedVersions.contains(checkedVersion)
+        ? checkResult
+        : CompletableFuture.failedFuture(
+            new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "not installed"));
   }
 
   RegisterServerRequest.Builder newRegistration() {

@@ -136,6 +136,7 @@ class UpgradeTest {
     List<FakeServer> servers = cluster.servers;
     servers.get(0).drainFailure = "disk hangs";
     servers.get(1).installedVersions = Set.of("1");
+    servers.get(1).checksVersions = false;
     servers.get(2).writesCheckpoint = false;
     servers.get(3).probeFailure = "bad checksum";
     servers.get(4).supervised = false;

@@ -1,0 +1,64 @@
+package io.faro.cli.node;
+
+import ch.qos.logback.classic.Level;
+import io.faro.cli.config.Logging;
+import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.supervisor.NodeKind;
+import io.faro.coordinator.CoordinatorProcess;
+import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.core.NodeLifecycle;
+import io.faro.core.Version;
+import io.faro.core.config.Configuration;
+import io.faro.core.config.Option;
+import io.faro.server.ServerOptions;
+import io.faro.server.ServerProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * Checks that this version accepts a node's configuration. Nodes of other versions run it before an
+ * upgrade, so its name, arguments ({@code server|coordinator VERSION FILE}) and exit code are
+ * fixed.
+ */
+public final class CheckMain {
+  private CheckMain() {}
+
+  public static void main(String[] args) {
+    Logging.configure(Level.ERROR);
+    try {
+      if (!args[1].equals(Version.CURRENT)) {
+        throw new IOException("its directory holds version " + Version.CURRENT);
+      }
+      checkConfiguration(
+          NodeKind.valueOf(args[0].toUpperCase(Locale.ROOT)),
+          () -> PropertiesFiles.read(Path.of(args[2])));
+    } catch (IOException e) {
+      System.err.println(e.getMessage());
+      System.exit(NodeLifecycle.EXIT_MISCONFIGURED);
+    }
+    System.exit(0);
+  }
+
+  /** Throws if a node of this version would refuse {@code entries} or the files that they name. */
+  static void checkConfiguration(NodeKind kind, Supplier<Map<String, String>> entries)
+      throws IOException {
+    try {
+      Configuration configuration = Configuration.parse(entries.get(), getOptions(kind));
+      switch (kind) {
+        case SERVER -> ServerProcess.checkConfiguration(configuration);
+        case COORDINATOR -> CoordinatorProcess.checkConfiguration(configuration);
+      }
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      throw new IOException("invalid configuration: " + e.getMessage(), e);
+    }
+  }
+
+  static List<Option<?>> getOptions(NodeKind kind) {
+    return kind == NodeKind.SERVER ? ServerOptions.ALL : CoordinatorOptions.ALL;
+  }
+}
