@@ -5,6 +5,7 @@ import io.faro.coordinator.leader.CoordinatorService;
 import io.faro.coordinator.raft.RaftNode;
 import io.faro.core.Version;
 import io.faro.core.placement.Member;
+import io.faro.transport.DiskReports;
 import io.faro.transport.Display;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.http.HttpRoute;
@@ -127,6 +128,24 @@ final class CoordinatorMetrics {
                 .filter(ServerStatus::getLive)
                 .mapToLong(ServerStatus::getUnderReplicatedBytes)
                 .sum());
+    addGauge(
+        registry,
+        "disks_full",
+        "1 if full disks leave fewer than two servers that can store a block",
+        status.getDisksFull() ? 1 : 0);
+    addGauge(
+        registry,
+        "servers_with_full_disks",
+        "Live servers that refuse writes because their disks are full",
+        (double)
+            status.getServersList().stream()
+                .filter(server -> server.getLive() && DiskReports.areFull(server.getLoad()))
+                .count());
+    addGauge(
+        registry,
+        "applications_over_quota",
+        "Running applications whose writes are refused for the quota",
+        status.getOverQuotaApplicationCount());
     addGauge(registry, "maintenance_locks", "Maintenance locks held", status.getLocksCount());
     addGauge(registry, "applications", "Running applications", status.getApplicationCount());
     addGauge(

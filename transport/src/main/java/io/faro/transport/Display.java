@@ -8,6 +8,7 @@ import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.proto.WriteRefusal;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -42,10 +43,14 @@ public final class Display {
     return String.format(Locale.ROOT, "%.1f %s", amount, SIZE_UNITS[exponent - 1]);
   }
 
-  /** Formats the sum of {@code field} over {@code servers}. */
+  /** Formats the sum of {@code field} over the {@code servers} that are not dead. */
   public static String formatTotalBytes(
       List<ServerStatus> servers, ToLongFunction<ServerStatus> field) {
-    return formatBytes(servers.stream().mapToLong(field).sum());
+    return formatBytes(
+        servers.stream()
+            .filter(server -> server.getStatus() != MemberStatus.MEMBER_STATUS_DEAD)
+            .mapToLong(field)
+            .sum());
   }
 
   public static String formatMillis(long millis) {
@@ -70,12 +75,22 @@ public final class Display {
     if (server.getStatus() != MemberStatus.MEMBER_STATUS_ACTIVE) {
       return formatEnum(server.getStatus());
     }
-    return server.getLive() ? formatEnum(server.getPhase()) : "unreachable";
+    if (!server.getLive()) {
+      return "unreachable";
+    }
+    WriteRefusal refusal = server.getLoad().getWriteRefusal();
+    return refusal == WriteRefusal.WRITE_REFUSAL_DISKS_FULL
+            || refusal == WriteRefusal.WRITE_REFUSAL_DISKS_FAILED
+        ? formatEnum(refusal)
+        : formatEnum(server.getPhase());
   }
 
-  /** Returns the sum of {@code field} over the disks of {@code server}. */
+  /** Returns the sum of {@code field} over the disks of {@code server} that have not failed. */
   public static long sumDisks(ServerStatus server, ToLongFunction<DiskReport> field) {
-    return server.getLoad().getDisksList().stream().mapToLong(field).sum();
+    return server.getLoad().getDisksList().stream()
+        .filter(disk -> !DiskReports.hasFailed(disk))
+        .mapToLong(field)
+        .sum();
   }
 
   public static long countSteps(UpgradeStatus upgrade, StepState state) {

@@ -37,7 +37,8 @@ final class ApplicationCommand {
 
   @Command(
       name = "show",
-      description = "Show an application's stored bytes, and its tasks' wait time by cause.")
+      description =
+          "Show an application's stored bytes, and its tasks' wait time by cause, shuffle and server.")
   void showApplication(
       @Parameters(paramLabel = "APPLICATION", description = APPLICATION_DESCRIPTION) String id,
       @Mixin Connection connection,

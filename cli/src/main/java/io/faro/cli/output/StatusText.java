@@ -9,7 +9,9 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
+import io.faro.transport.DiskReports;
 import io.faro.transport.Display;
+import io.faro.transport.WaitText;
 import io.faro.transport.proto.ApplicationList;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ClusterStatus;
@@ -19,6 +21,7 @@ import io.faro.transport.proto.MaintenanceLockStatus;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
 import io.faro.transport.proto.WaitTimes;
@@ -26,9 +29,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Formats status messages for a terminal. */
 public final class StatusText {
+  private static final String DISKS_FULL_NOTICE =
+      "DISKS FULL: the cluster cannot store two copies of a block. See 'faro disk list', and 'faro"
+          + " app list' for the largest applications.";
+
   private StatusText() {}
 
   /** Returns totals, and lists only the servers that are not serving normally. */
@@ -59,18 +67,27 @@ public final class StatusText {
             .addRow(
                 "Under-replicated",
                 formatTotalBytes(servers, ServerStatus::getUnderReplicatedBytes))
-            .addRow("Applications", status.getApplicationCount())
+            .addRow(
+                "Applications",
+                "%d running, %d over the quota of %s"
+                    .formatted(
+                        status.getApplicationCount(),
+                        status.getOverQuotaApplicationCount(),
+                        formatQuota(status.getApplicationQuotaBytes())))
             .toString());
+    if (status.getDisksFull()) {
+      sections.add(DISKS_FULL_NOTICE);
+    }
     sections.add(formatCoordinators(status.getCoordinatorsList()));
     List<ServerStatus> abnormalServers =
         servers.stream()
-            .filter(s -> !Display.formatState(s).equals("serving") || !s.getFailure().isEmpty())
+            .filter(s -> !Display.formatState(s).equals("serving") || !formatFailure(s).isEmpty())
             .toList();
     if (!abnormalServers.isEmpty()) {
       sections.add(formatServers(abnormalServers));
     }
     if (status.getLocksCount() > 0) {
-      sections.add(formatLocks(status.getLocksList()));
+      sections.add(formatLocks(status));
     }
     sections.add(formatUpgrade(status.getUpgrade()));
     return String.join("\n\n", sections);
@@ -107,7 +124,7 @@ public final class StatusText {
           formatBytes(load.getDirtyBytes()),
           formatBytes(sumDisks(server, DiskReport::getStoredBytes)),
           formatBytes(sumDisks(server, DiskReport::getFreeBytes)),
-          server.getFailure());
+          formatFailure(server));
     }
     return table.toString();
   }
@@ -119,7 +136,7 @@ public final class StatusText {
         table.addRow(
             server.getName(),
             disk.getPath(),
-            disk.getState(),
+            server.getLive() ? disk.getState() : "unknown",
             formatBytes(disk.getStoredBytes()),
             formatBytes(disk.getFreeBytes()),
             formatBytes(disk.getCapacityBytes()));
@@ -131,6 +148,11 @@ public final class StatusText {
   /** Returns the progress, and lists the steps that are in progress, failed or skipped. */
   public static String formatUpgrade(UpgradeStatus upgrade) {
     String summary = formatUpgradeLine(upgrade);
+    if (upgrade.getState() != UpgradeState.UPGRADE_STATE_FINALIZED
+        && !upgrade.getRollback()
+        && !upgrade.getFinalizedVersion().isEmpty()) {
+      summary += "\nLast finalized version: " + Table.escapeText(upgrade.getFinalizedVersion());
+    }
     List<UpgradeStep> steps =
         upgrade.getStepsList().stream()
             .filter(step -> step.getState() != StepState.STEP_STATE_PENDING)
@@ -183,26 +205,48 @@ public final class StatusText {
             .addRow("Ended", endMillis == 0 ? "" : Display.formatTime(endMillis))
             .addRow("Stored", formatBytes(application.getStoredBytes()))
             .addRow("Peak stored", formatBytes(application.getPeakStoredBytes()))
+            .addRow("Quota", formatQuota(application.getQuotaBytes()))
+        + (application.getDisksFull() ? "\n\n" + DISKS_FULL_NOTICE : "")
         + "\n\n"
         + new Table("TASKS WAITED FOR", "TOTAL")
             .addRow("push acknowledgements", formatMillis(waits.getPushMillis()))
             .addRow("buffer space (flow control)", formatMillis(waits.getFlowControlMillis()))
             .addRow("write redirects", formatMillis(waits.getWriteRedirectMillis()))
             .addRow("fetches", formatMillis(waits.getFetchMillis()))
-            .addRow("unavailable servers", formatMillis(waits.getReadUnavailableMillis()));
+            .addRow("unavailable servers", formatMillis(waits.getReadUnavailableMillis()))
+        + "\n\n"
+        + new Table("Longest waits by shuffle", WaitText.formatShuffles(application))
+            .addRow("Longest waits by server", WaitText.formatServers(application));
   }
 
   private static String formatApplicationState(ApplicationStatus application) {
     return application.getOverQuota() ? "over_quota" : formatEnum(application.getState());
   }
 
-  private static String formatLocks(List<MaintenanceLockStatus> locks) {
-    Table table = new Table("LOCK", "DOMAIN", "SERVER IDS", "EXPIRES IN", "REASON");
-    for (MaintenanceLockStatus lock : locks) {
+  private static String formatQuota(long quotaBytes) {
+    return quotaBytes == 0 ? "unknown size" : formatBytes(quotaBytes);
+  }
+
+  /** Returns the failed drain or flush, and the failed or full disks. */
+  private static String formatFailure(ServerStatus server) {
+    return Stream.concat(
+            Stream.of(server.getFailure()).filter(failure -> !failure.isEmpty()),
+            server.getLoad().getDisksList().stream()
+                .filter(disk -> DiskReports.hasFailed(disk) || DiskReports.isFull(disk))
+                .map(disk -> disk.getPath() + " is " + disk.getState()))
+        .collect(joining("; "));
+  }
+
+  private static String formatLocks(ClusterStatus status) {
+    Table table = new Table("LOCK", "DOMAIN", "SERVERS", "EXPIRES IN", "REASON");
+    for (MaintenanceLockStatus lock : status.getLocksList()) {
       table.addRow(
           lock.getLockId(),
           lock.getDomain(),
-          lock.getServerIdsList().stream().map(Object::toString).collect(joining(",")),
+          status.getServersList().stream()
+              .filter(server -> lock.getServerIdsList().contains(server.getServerId()))
+              .map(ServerStatus::getName)
+              .collect(joining(",")),
           formatMillis(lock.getRemainingMillis()),
           lock.getReason());
     }

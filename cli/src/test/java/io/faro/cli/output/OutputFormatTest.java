@@ -7,6 +7,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.DiskReport;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -42,6 +45,38 @@ class OutputFormatTest {
     assertThat(json.get("upgrade").isNull()).isTrue();
     assertThat(json.at("/coordinators/0/state").textValue()).isEqualTo("catching_up");
     assertThat(json.at("/coordinators/0/incarnation").textValue()).isEqualTo("ffffffffffffffff");
+  }
+
+  @Test
+  void totalsOmitDeadServersAndFailedDisks() {
+    ServerStatus.Builder server =
+        ServerStatus.newBuilder()
+            .setLive(true)
+            .setLoad(
+                ServerLoad.newBuilder()
+                    .setBufferCapacityBytes(100)
+                    .addDisks(newDisk("/a", "healthy"))
+                    .addDisks(newDisk("/b", "failed")));
+    ClusterStatus status =
+        ClusterStatus.newBuilder()
+            .addServers(server.setName("host-1"))
+            .addServers(
+                server.setName("host-2").setLive(false).setStatus(MemberStatus.MEMBER_STATUS_DEAD))
+            .build();
+
+    assertThat(StatusText.formatCluster(status))
+        .contains("used of 100 B", "10 B stored, 20 B free")
+        .containsPattern("host-1 .* /b is failed");
+    assertThat(StatusText.formatDisks(status.getServersList()))
+        .containsPattern("host-2 +/a +unknown");
+  }
+
+  private static DiskReport.Builder newDisk(String path, String state) {
+    return DiskReport.newBuilder()
+        .setPath(path)
+        .setState(state)
+        .setStoredBytes(10)
+        .setFreeBytes(20);
   }
 
   @Test

@@ -143,7 +143,7 @@ public final class Applications {
     if (application.isRunning()) {
       recordEnd(application, ApplicationState.APPLICATION_STATE_EVICTED);
     }
-    return describeApplication(application);
+    return describeInDetail(application);
   }
 
   /** Replaces the usage of one server, and adds what it must delete or refuse to the response. */

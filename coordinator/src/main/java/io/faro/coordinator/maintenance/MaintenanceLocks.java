@@ -224,7 +224,10 @@ public final class MaintenanceLocks {
           "lock '%s' holds servers %s%s; release it first"
               .formatted(
                   lock.getLockId(),
-                  listServerIds(lock),
+                  listServerIds(lock).stream()
+                      .map(this::getServer)
+                      .map(Membership::getName)
+                      .toList(),
                   lock.getReleasing() ? " and awaits their verification" : ""));
     }
     renewedMillisById.put(lock.getLockId(), clock.getMillis());
