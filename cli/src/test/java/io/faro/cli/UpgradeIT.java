@@ -130,8 +130,7 @@ class UpgradeIT {
       await().atMost(Duration.ofMinutes(1)).until(() -> server.getStartCount() > startCount + 3);
       Files.writeString(server.getConfigurationFile(), validConfiguration);
       await().atMost(Duration.ofMinutes(1)).until(server::isReady);
-      cluster.awaitServing();
-      assertThat(getServerVersions(cluster)).containsExactly(OLD);
+      assertThat(server.getConfigurationFile().resolveSibling("ready-version")).hasContent(OLD);
     }
   }
 

@@ -17,7 +17,6 @@ import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
 import io.faro.transport.proto.CheckVersionRequest;
-import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
