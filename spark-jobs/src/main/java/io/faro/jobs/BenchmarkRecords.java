@@ -87,7 +87,8 @@ final class BenchmarkRecords {
 
   /** Emits one record per partition in turn, as hash partitioning interleaves them. */
   private static final class Generator implements Iterator<Tuple2<Long, byte[]>> {
-    private static final long MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** With shorter sleeps, the wake-ups of hundreds of tasks saturate a small machine. */
+    private static final long MIN_SLEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final JobData data;
     private final int mapIndex;
@@ -150,7 +151,7 @@ final class BenchmarkRecords {
           .get(value);
       remainingBytes -= value.length;
       pendingComputeNanos += value.length * computeNanosPerByte;
-      if (pendingComputeNanos >= MIN_SLEEP_NANOS) {
+      if (pendingComputeNanos >= MIN_SLEEP_NANOS || remainingBytes <= 0) {
         LockSupport.parkNanos((long) pendingComputeNanos);
         pendingComputeNanos = 0;
       }
