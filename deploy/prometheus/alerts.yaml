@@ -38,6 +38,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: An application stores {{ $value | humanizePercentage }} of its quota.
+      - alert: FaroApplicationOverQuota
+        expr: max(faro_coordinator_applications_over_quota) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} applications have exceeded their quota, and their writes are refused."
+      - alert: FaroDisksFull
+        expr: max(faro_coordinator_servers_with_full_disks) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers refuse writes because their disks are full."
+      - alert: FaroFleetDisksFull
+        expr: max(faro_coordinator_disks_full) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The fleet's disks are full. Writes fail, and new Spark shuffles use the built-in shuffle.
       - alert: FaroDiskUnhealthy
         expr: faro_server_disk_healthy == 0
         for: 5m

@@ -21,7 +21,7 @@ app.kubernetes.io/component: {{ .kind }}
 {{- end }}
 {{- end }}
 
-{{/* The options of a node, as arguments. The container defines POD_NAME. */}}
+{{/* The options of a node, as arguments. The container defines POD_NAME and POD_IP. */}}
 {{- define "faro.options" -}}
 {{- $port := include "faro.port" . | int }}
 {{- $values := get .root.Values .kind }}
@@ -36,7 +36,7 @@ app.kubernetes.io/component: {{ .kind }}
 {{- range $index := until (int $values.diskCount) }}
 {{- $directories = append $directories (printf "/data/%d" $index) }}
 {{- end }}
-{{- $options = merge $options (dict "name" "$(POD_NAME)" "data-dirs" (join "," $directories)) }}
+{{- $options = merge $options (dict "name" "$(POD_NAME)" "advertised-ip" "$(POD_IP)" "data-dirs" (join "," $directories)) }}
 {{- else }}
 {{- $options = set $options "data-dir" "/data/0/coordinator" }}
 {{- end }}

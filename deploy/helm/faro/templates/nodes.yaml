@@ -88,6 +88,10 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: metadata.name
+            - name: POD_IP
+              valueFrom:
+                fieldRef:
+                  fieldPath: status.podIP
             # A replaced pod has a new IP address, so the JVM must not cache the old one.
             - name: FARO_JAVA_OPTS
               value: {{ printf "-Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1 %s" $values.javaOptions | quote }}

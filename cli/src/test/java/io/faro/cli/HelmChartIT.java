@@ -101,6 +101,12 @@ class HelmChartIT {
     assertThat(runChecked(getImage)).isEqualTo("new");
   }
 
+  @Test
+  void advertisesEachServersPodAddress() throws Exception {
+    assertThat(runChecked("helm template address " + CHART + " --set image=faro"))
+        .containsSubsequence("--set=advertised-ip=$(POD_IP)", "name: POD_IP", "status.podIP");
+  }
+
   private static List<String> getCoordinatorIds() throws Exception {
     String selector = "app.kubernetes.io/instance=quorum,app.kubernetes.io/component=coordinator";
     return List.of(

@@ -4,6 +4,7 @@ import static io.faro.transport.Display.formatBytes;
 import static io.faro.transport.Display.formatEnum;
 import static io.faro.transport.Display.formatState;
 
+import io.faro.transport.DiskReports;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorState;
@@ -13,12 +14,9 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** Finds the conditions that need an operator's attention. A planned restart is not one. */
 final class HealthProblems {
-  private static final Set<String> USABLE_DISK_STATES = Set.of("healthy", "draining", "drained");
-
   private HealthProblems() {}
 
   /** Returns one sentence for each problem of {@code status}. */
@@ -36,6 +34,9 @@ final class HealthProblems {
     }
     if (status.getServersCount() == 0) {
       problems.add("No server has registered.");
+    }
+    if (status.getDisksFull()) {
+      problems.add("The fleet's disks are full.");
     }
     long underReplicatedBytes =
         status.getServersList().stream().mapToLong(ServerStatus::getUnderReplicatedBytes).sum();
@@ -64,7 +65,7 @@ final class HealthProblems {
       faults.add(server.getFailure());
     }
     for (DiskReport disk : server.getLoad().getDisksList()) {
-      if (!USABLE_DISK_STATES.contains(disk.getState())) {
+      if (DiskReports.hasFailed(disk) || DiskReports.isFull(disk)) {
         faults.add("disk %s is %s".formatted(disk.getPath(), disk.getState()));
       }
     }
