@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import com.google.protobuf.UnknownFieldSet;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
@@ -156,14 +157,20 @@ class GoldenFramesTest {
             version: 6 base_version: 5
             members { server_id: 3 address: 's3:9400' domain: 2 status: MEMBER_STATUS_DEAD repair_epoch: 4 }
             """);
+    UnknownFieldSet reservedField =
+        UnknownFieldSet.newBuilder()
+            .addField(9, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
     Message response =
         parseText(
-            HeartbeatResponse.newBuilder().setMemberList(members.toByteString()),
+            HeartbeatResponse.newBuilder()
+                .setMemberList(members.toByteString())
+                .setUnknownFields(reservedField),
             """
             drain_order { incarnation: 77 target_version: '0.2.0' await_signal: true }
             flush_ahead: true send_inventory: true ended_application_ids: 40
             deletions { application_id: 42 shuffle_id: 7 below_attempt_id: 33 }
-            over_quota_application_ids: 41 fleet_dirty_fraction: 0.25 disk_format: 1
+            over_quota_application_ids: 41 fleet_dirty_fraction: 0.25
             """);
 
     checkExchange(Methods.HEARTBEAT, request, NO_PAYLOAD, response, NO_PAYLOAD);
