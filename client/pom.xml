@@ -27,10 +27,5 @@
       <artifactId>faro-test-support</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.faro</groupId>
-      <artifactId>faro-server</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

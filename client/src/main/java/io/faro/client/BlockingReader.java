@@ -6,17 +6,23 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the streams of a {@link ShuffleReader} one after another. A failure is always an exception,
- * never an end of stream, and every later call repeats it. Not thread-safe.
+ * never an end of stream, and every later call repeats it. One thread reads at a time; any thread
+ * may close it, also during a read.
  */
 public final class BlockingReader implements AutoCloseable {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
   private final ShuffleReader reader;
   private final Runnable cancellationCheck;
+
+  /** Held while the memory of a batch is in use, and never during a wait. */
+  private final ReentrantLock lock = new ReentrantLock();
+
   private @Nullable CompletableFuture<Optional<BlockBatch>> pendingBatch;
   private @Nullable BlockBatch batch;
   private ByteBuffer payload = NO_BYTES;
@@ -40,10 +46,15 @@ public final class BlockingReader implements AutoCloseable {
 
   /** Skips the rest of the current stream and moves to the next. Returns false after the last. */
   public boolean nextStream() throws IOException {
-    while (!inLastBlock) {
-      nextBlock();
+    lock.lock();
+    try {
+      while (!inLastBlock) {
+        nextBlock();
+      }
+      return nextBlock();
+    } finally {
+      lock.unlock();
     }
-    return nextBlock();
   }
 
   /** Returns the attempt of the current stream. */
@@ -82,19 +93,23 @@ public final class BlockingReader implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
-    inLastBlock = false;
-    releaseBatch();
-    reader.close();
-    if (pendingBatch != null) {
-      pendingBatch.thenAccept(result -> result.ifPresent(BlockBatch::close));
+    lock.lock();
+    try {
+      closed = true;
+      inLastBlock = false;
+      releaseBatch();
+      if (pendingBatch != null) {
+        pendingBatch.thenAccept(result -> result.ifPresent(BlockBatch::close));
+        pendingBatch = null;
+      }
+    } finally {
+      lock.unlock();
     }
+    reader.close();
   }
 
   private boolean nextBlock() throws IOException {
-    if (closed) {
-      throw new FaroException("the reader is closed");
-    }
+    checkOpen();
     while (batch == null || !batch.nextBlock()) {
       releaseBatch();
       batch = awaitBatch().orElse(null);
@@ -116,13 +131,25 @@ public final class BlockingReader implements AutoCloseable {
     if (pendingBatch == null) {
       pendingBatch = reader.readBatch();
     }
+    CompletableFuture<Optional<BlockBatch>> awaitedBatch = pendingBatch;
+    Optional<BlockBatch> result;
     long startNanos = System.nanoTime();
+    lock.unlock();
     try {
-      Optional<BlockBatch> result = Blocking.await(pendingBatch, cancellationCheck);
-      pendingBatch = null;
-      return result;
+      result = Blocking.await(awaitedBatch, cancellationCheck);
     } finally {
+      lock.lock();
       waitNanos += System.nanoTime() - startNanos;
+    }
+    // A close during the wait has freed the batch.
+    checkOpen();
+    pendingBatch = null;
+    return result;
+  }
+
+  private void checkOpen() throws FaroException {
+    if (closed) {
+      throw new FaroException("the reader is closed");
     }
   }
 
@@ -143,7 +170,12 @@ public final class BlockingReader implements AutoCloseable {
 
     @Override
     public int read() throws IOException {
-      return fillPayload() ? payload.get() & 0xFF : -1;
+      lock.lock();
+      try {
+        return fillPayload() ? payload.get() & 0xFF : -1;
+      } finally {
+        lock.unlock();
+      }
     }
 
     @Override
@@ -152,12 +184,17 @@ public final class BlockingReader implements AutoCloseable {
       if (length == 0) {
         return 0;
       }
-      if (!fillPayload()) {
-        return -1;
+      lock.lock();
+      try {
+        if (!fillPayload()) {
+          return -1;
+        }
+        int count = Math.min(length, payload.remaining());
+        payload.get(target, offset, count);
+        return count;
+      } finally {
+        lock.unlock();
       }
-      int count = Math.min(length, payload.remaining());
-      payload.get(target, offset, count);
-      return count;
     }
 
     @Override

@@ -66,6 +66,13 @@ public final class ClientOptions {
           "24m",
           "Off-heap memory for the prefetched blocks of one read.");
 
+  public static final Option<Long> READ_TOTAL_BUFFER_SIZE =
+      new Option<>(
+          "read.total-buffer-size",
+          Values.newSizeParser("1m", "64g"),
+          null,
+          "Off-heap memory for the blocks of all reads of a process. Beyond it, reads do not prefetch. The default is a quarter of the maximum heap size, at most 256m.");
+
   public static final Option<Duration> READ_TIMEOUT =
       new Option<>(
           "read.timeout",
@@ -78,7 +85,7 @@ public final class ClientOptions {
           "request-timeout",
           Values.newDurationParser("1s", "1d"),
           "30s",
-          "How long one request may take, without slow transfers and read queues that advance. A request to a server is then retried; the read or write continues.");
+          "How long a push or a call to a coordinator may take. A push is then retried; the write continues.");
 
   public static final Option<Integer> IO_THREADS =
       new Option<>(
@@ -96,6 +103,7 @@ public final class ClientOptions {
           WRITE_BUFFER_SIZE,
           WRITE_TIMEOUT,
           READ_BUFFER_SIZE,
+          READ_TOTAL_BUFFER_SIZE,
           READ_TIMEOUT,
           REQUEST_TIMEOUT,
           IO_THREADS,

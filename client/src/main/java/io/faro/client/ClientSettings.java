@@ -13,6 +13,7 @@ import java.util.Map;
 public record ClientSettings(
     long writeBufferBytes,
     long readBufferBytes,
+    long totalReadBufferBytes,
     int maxPushBytes,
     Duration writeTimeout,
     Duration readTimeout,
@@ -36,15 +37,43 @@ public record ClientSettings(
     }
   }
 
+  /** Creates settings with the default of {@link ClientOptions#READ_TOTAL_BUFFER_SIZE}. */
+  public ClientSettings(
+      long writeBufferBytes,
+      long readBufferBytes,
+      int maxPushBytes,
+      Duration writeTimeout,
+      Duration readTimeout,
+      Duration requestTimeout,
+      Replication replication) {
+    this(
+        writeBufferBytes,
+        readBufferBytes,
+        computeDefaultTotalReadBufferBytes(),
+        maxPushBytes,
+        writeTimeout,
+        readTimeout,
+        requestTimeout,
+        replication);
+  }
+
   public static ClientSettings from(Configuration configuration) {
     long writeBufferBytes = configuration.get(ClientOptions.WRITE_BUFFER_SIZE);
     return new ClientSettings(
         writeBufferBytes,
         configuration.get(ClientOptions.READ_BUFFER_SIZE),
+        configuration
+            .find(ClientOptions.READ_TOTAL_BUFFER_SIZE)
+            .orElse(computeDefaultTotalReadBufferBytes()),
         (int) Math.min(MAX_PUSH_BYTES, writeBufferBytes / 2),
         configuration.get(ClientOptions.WRITE_TIMEOUT),
         configuration.get(ClientOptions.READ_TIMEOUT),
         configuration.get(ClientOptions.REQUEST_TIMEOUT),
         configuration.get(ClientOptions.REPLICATION));
+  }
+
+  /** The JVM's default limit of off-heap buffers is the maximum heap size. */
+  private static long computeDefaultTotalReadBufferBytes() {
+    return Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
   }
 }

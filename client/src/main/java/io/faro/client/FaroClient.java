@@ -1,10 +1,12 @@
 package io.faro.client;
 
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.GuardedEventLoop;
 import io.faro.client.internal.driver.ApplicationRegistrar;
 import io.faro.client.internal.driver.LeasedApplication;
 import io.faro.client.internal.read.MissingAttemptSearch;
 import io.faro.client.internal.read.PrefetchingReader;
+import io.faro.client.internal.read.ReadResources;
 import io.faro.client.internal.write.AttemptWriter;
 import io.faro.core.Address;
 import io.faro.core.block.AttemptSet;
@@ -19,12 +21,14 @@ import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.net.TlsOptions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The client of one process, shared by its tasks and applications. The tasks of an application
@@ -34,9 +38,13 @@ public final class FaroClient implements AutoCloseable {
   private static final int MAX_DEFAULT_IO_THREADS = 8;
 
   private final ClientContext context;
+  private final ReadResources readResources;
 
   /** Application ids may repeat across clusters; credentials that are bound to them do not. */
   private final Map<Credential, Session> sessionsByCredential = new LinkedHashMap<>();
+
+  /** Sessions that a failed task has ended, and whose application this client still drives. */
+  private final List<Session> disconnectedSessions = new ArrayList<>();
 
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final boolean ownsThreads;
@@ -54,11 +62,19 @@ public final class FaroClient implements AutoCloseable {
       EventLoop loop,
       ClientSettings settings,
       ClientListener listener) {
-    this(ClientContext.create(platform, network, loop, settings, listener), false);
+    this(platform, network, loop, settings, listener, false);
   }
 
-  private FaroClient(ClientContext context, boolean ownsThreads) {
-    this.context = context;
+  private FaroClient(
+      Platform platform,
+      Network network,
+      EventLoop loop,
+      ClientSettings settings,
+      ClientListener listener,
+      boolean ownsThreads) {
+    EventLoop guardedLoop = new GuardedEventLoop(loop, this::onTaskFailure);
+    this.context = ClientContext.create(platform, network, guardedLoop, settings, listener);
+    this.readResources = new ReadResources(settings);
     this.ownsThreads = ownsThreads;
   }
 
@@ -73,8 +89,7 @@ public final class FaroClient implements AutoCloseable {
         new NettyNetwork(ioThreadCount, Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)));
     Platform platform = new SystemPlatform();
     EventLoop loop = platform.newEventLoop("client");
-    return new FaroClient(
-        ClientContext.create(platform, network, loop, settings, new ClientListener() {}), true);
+    return new FaroClient(platform, network, loop, settings, new ClientListener() {}, true);
   }
 
   /**
@@ -113,8 +128,9 @@ public final class FaroClient implements AutoCloseable {
   public ShuffleReader newReader(ShuffleHandle handle, ReadRequest request) {
     checkPartitions(handle, request);
     Session session = getSession(handle);
-    PrefetchingReader reader = new PrefetchingReader(session.getServers(), handle, request);
-    session.addUser(reader.getEndFuture(), reader::onFailed);
+    PrefetchingReader reader =
+        new PrefetchingReader(session.getServers(), readResources, handle, request);
+    session.addUser(reader.getEndFuture(), reader::abort);
     reader.start();
     return reader;
   }
@@ -131,7 +147,7 @@ public final class FaroClient implements AutoCloseable {
     checkPartitions(handle, request);
     Session session = getSession(handle);
     MissingAttemptSearch search =
-        new MissingAttemptSearch(session.getServers(), handle, request, timeout);
+        new MissingAttemptSearch(session.getServers(), readResources, handle, request, timeout);
     session.addUser(search.getResult(), search::onFailed);
     search.start();
     return search.getResult();
@@ -153,7 +169,9 @@ public final class FaroClient implements AutoCloseable {
         return;
       }
       closing = true;
-      sessions = List.copyOf(sessionsByCredential.values());
+      sessions =
+          Stream.concat(sessionsByCredential.values().stream(), disconnectedSessions.stream())
+              .toList();
       sessionsByCredential.clear();
     }
     context
@@ -191,8 +209,24 @@ public final class FaroClient implements AutoCloseable {
           }
         };
     LeasedApplication application = new LeasedApplication(context, registration, owner);
-    session.addUser(new CompletableFuture<>(), application::abandon);
+    session.setApplication(application::abandon);
     return application;
+  }
+
+  /**
+   * A task that throws, as for an {@link OutOfMemoryError}, may leave any queue or table
+   * inconsistent. So the open writers and readers fail, and later ones get new sessions. Leases
+   * continue.
+   */
+  private void onTaskFailure(Throwable failure) {
+    List<Session> sessions;
+    synchronized (this) {
+      sessions = List.copyOf(sessionsByCredential.values());
+      sessionsByCredential.clear();
+      sessions.stream().filter(Session::hasApplication).forEach(disconnectedSessions::add);
+    }
+    FaroException reason = new FaroException("the client's event loop threw " + failure, failure);
+    sessions.forEach(session -> session.disconnect(reason));
   }
 
   private static void checkPartitions(ShuffleHandle handle, ReadRequest request) {
@@ -223,6 +257,7 @@ public final class FaroClient implements AutoCloseable {
 
   private synchronized void removeSession(Session session) {
     sessionsByCredential.values().remove(session);
+    disconnectedSessions.remove(session);
   }
 
   private synchronized void closeIfIdle(Session session) {

@@ -27,6 +27,7 @@ final class Session {
   private final EventLoop.Timer maintenanceTimer;
   private final Consumer<Session> onIdle;
   private final Set<Consumer<FaroException>> abortActions = new LinkedHashSet<>();
+  private volatile @Nullable Consumer<FaroException> abandonApplication;
   private @Nullable FaroException closeReason;
   private long lastUseNanos;
 
@@ -67,12 +68,33 @@ final class Session {
     end.whenComplete((ignored, failure) -> removeUser(abort));
   }
 
+  /** Keeps the session open for an application that this client drives, until {@link #close}. */
+  void setApplication(Consumer<FaroException> abandon) {
+    abandonApplication = abandon;
+  }
+
+  boolean hasApplication() {
+    return abandonApplication != null;
+  }
+
   synchronized boolean isIdle() {
-    return abortActions.isEmpty() && context.hasElapsed(lastUseNanos, IDLE_TIMEOUT);
+    return abortActions.isEmpty()
+        && !hasApplication()
+        && context.hasElapsed(lastUseNanos, IDLE_TIMEOUT);
+  }
+
+  /** Abandons the application, and disconnects. It must run on the loop. */
+  void close(FaroException reason) {
+    Consumer<FaroException> abandon = abandonApplication;
+    abandonApplication = null;
+    if (abandon != null) {
+      abandon.accept(reason);
+    }
+    disconnect(reason);
   }
 
   /** Aborts the users and closes the connections. It must run on the loop. */
-  void close(FaroException reason) {
+  void disconnect(FaroException reason) {
     List<Consumer<FaroException>> actions;
     synchronized (this) {
       closeReason = reason;
@@ -80,7 +102,14 @@ final class Session {
       abortActions.clear();
     }
     maintenanceTimer.cancel();
-    actions.forEach(abort -> abort.accept(reason));
+    for (Consumer<FaroException> abort : actions) {
+      try {
+        abort.accept(reason);
+      } catch (RuntimeException | OutOfMemoryError e) {
+        // The other users must not wait because this one's state is inconsistent.
+        reason.addSuppressed(e);
+      }
+    }
     servers.close();
   }
 

@@ -167,6 +167,10 @@ public final class ShuffleHandle {
     return key;
   }
 
+  public Durability getDurability() {
+    return durability;
+  }
+
   public int getPartitionCount() {
     return partitionCount;
   }

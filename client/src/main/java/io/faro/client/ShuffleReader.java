@@ -14,8 +14,8 @@ public interface ShuffleReader extends AutoCloseable {
    * The first future completes only after every expected block is located. Only one call may be
    * pending.
    *
-   * <p>The future completes on the client's event loop. It fails with {@link DataLossException},
-   * {@link DataUnavailableException} or another {@link FaroException}.
+   * <p>The future is complete already, or completes on the client's event loop. It fails with
+   * {@link DataLossException}, {@link DataUnavailableException} or another {@link FaroException}.
    */
   CompletableFuture<Optional<BlockBatch>> readBatch();
 

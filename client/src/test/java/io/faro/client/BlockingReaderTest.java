@@ -3,6 +3,7 @@ package io.faro.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +14,8 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class BlockingReaderTest {
@@ -30,6 +33,7 @@ class BlockingReaderTest {
         public void close() {}
       };
   private int openBatchCount;
+  private Runnable onPayloadAccess = () -> {};
 
   @Test
   void endsEachStreamAtItsLastBlockAndSkipsUnreadBytes() throws IOException {
@@ -96,6 +100,45 @@ class BlockingReaderTest {
     assertThat(openBatchCount).isZero();
   }
 
+  @Test
+  void aCloseFromAnotherThreadFreesNoBatchThatIsInUse() throws Exception {
+    addBlock(1, "ab", true);
+    BlockingReader reader = new BlockingReader(source);
+    Thread closer = new Thread(reader::close);
+    AtomicInteger openCountDuringUse = new AtomicInteger();
+    onPayloadAccess =
+        () -> {
+          closer.start();
+          await().until(() -> closer.getState() != Thread.State.RUNNABLE);
+          openCountDuringUse.set(openBatchCount);
+        };
+    InputStream input = reader.openConcatenatedStreams();
+
+    assertThat(input.read()).isEqualTo('a');
+    closer.join();
+
+    assertThat(openCountDuringUse).hasValue(1);
+    assertThat(openBatchCount).isZero();
+    assertThatThrownBy(input::read).hasMessageContaining("closed");
+  }
+
+  @Test
+  void aCloseDuringAWaitFreesTheAwaitedBatchOnce() throws Exception {
+    CompletableFuture<Optional<BlockBatch>> pending = new CompletableFuture<>();
+    batches.add(pending);
+    BlockingReader reader = new BlockingReader(source);
+    FutureTask<Boolean> read = new FutureTask<>(reader::nextStream);
+    Thread readingThread = new Thread(read);
+    readingThread.start();
+    await().until(() -> readingThread.getState() == Thread.State.TIMED_WAITING);
+
+    reader.close();
+    pending.complete(Optional.of(new SingleBlock(1, "a", true)));
+
+    assertThatThrownBy(read::get).hasMessageContaining("closed");
+    assertThat(openBatchCount).isZero();
+  }
+
   private void addBlock(long attemptId, String payload, boolean last) {
     batches.add(
         CompletableFuture.completedFuture(Optional.of(new SingleBlock(attemptId, payload, last))));
@@ -141,6 +184,7 @@ class BlockingReaderTest {
 
     @Override
     public ByteBuffer getPayload() {
+      onPayloadAccess.run();
       return UTF_8.encode(payload);
     }
 

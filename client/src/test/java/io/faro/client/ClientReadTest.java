@@ -171,11 +171,11 @@ class ClientReadTest extends ClientTestBase {
   }
 
   @Test
-  void timesOutWhileNoReplicaEverAnswers() {
+  void timesOutWhileTheDisksOfBothReplicasHang() {
     startCluster(4);
     commitAttempt(0, 1000);
-    getServer(1).holdsReads = true;
-    getServer(2).holdsReads = true;
+    getServer(1).hangDisk();
+    getServer(2).hangDisk();
 
     startRead(client);
     scheduler.runFor(Duration.ofSeconds(121));
@@ -302,19 +302,6 @@ class ClientReadTest extends ClientTestBase {
     getServer(4).start();
 
     awaitFailure(read.result, Duration.ofSeconds(2), DataLossException.class);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void prefersTheReplicaThatHasNotRestarted(int serverId) {
-    startCluster(3);
-    commitAttempt(0, 500);
-    getServer(serverId).stop();
-    publishClusterMap();
-    getServer(serverId).start();
-    assertComplete(startRead(newOtherClient()), SECOND);
-
-    assertThat(getServer(serverId).locateCount).isZero();
   }
 
   @Test

@@ -30,13 +30,23 @@ class ReadQueueTest extends ClientTestBase {
   }
 
   @Test
-  void timesOutOnceTheQueueStops() {
+  void timesOutOnceTheDiskHangs() {
     List<RecordedRead> reads = startQueuedReads(Durability.DISK);
     advanceQueues(Duration.ofSeconds(130));
 
+    getServer(1).hangDisk();
     scheduler.runFor(Duration.ofSeconds(122));
 
     reads.forEach(read -> awaitFailure(read.result, Duration.ZERO, DataUnavailableException.class));
+  }
+
+  @Test
+  void timesOutAtAServerThatNeverAnswers() {
+    startCluster(3, Durability.DISK);
+    commitAttempt(0, 2000);
+    getServer(1).holdsReads = true;
+
+    awaitFailure(startRead(client).result, Duration.ofMinutes(61), DataUnavailableException.class);
   }
 
   private List<RecordedRead> startQueuedReads(Durability durability) {

@@ -1,11 +1,14 @@
 package io.faro.client;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
-import io.faro.server.flow.ReadProgress;
+import io.faro.core.block.BlockRanges;
+import io.faro.core.block.RangeFilter;
+import io.faro.core.block.RangeSummarizer;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
@@ -15,6 +18,7 @@ import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.FetchResponse;
 import io.faro.transport.proto.LocateRequest;
@@ -35,11 +39,13 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /** A server for client tests that keeps blocks in a list, and whose answers a test controls. */
 final class ScriptedServer {
@@ -60,13 +66,19 @@ final class ScriptedServer {
   boolean grantsRedirectedCredits;
   boolean holdsReads;
   boolean hasStalledDisk;
+
+  /** Whether the blocks are in memory, and not only on disk. */
+  boolean isCached = true;
+
+  long queuedDiskBytes;
   int locateCount;
+  int diskReadCount;
+  long servedBytes;
   String host;
   KeyRing keyRing;
 
   private final ClientTestBase cluster;
   private SimulatedProcess process;
-  private ReadProgress readProgress;
   private RpcServer rpcServer;
   private ServerPhase phase;
   private WriteRefusal writeRefusal;
@@ -90,7 +102,6 @@ final class ScriptedServer {
     phase = ServerPhase.SERVER_PHASE_SERVING;
     writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
     startMapVersion = cluster.clusterMap.getVersion();
-    readProgress = new ReadProgress(process);
     RpcService service =
         new RpcService()
             .handleWithPayload(Methods.PUSH, (call, length) -> admitPush(call))
@@ -101,15 +112,10 @@ final class ScriptedServer {
                         holdsCredits
                             && !(grantsRedirectedCredits && call.getRequest().getRedirected()),
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
+            .handle(Methods.LOCATE, this::admitLocate)
             .handle(
-                Methods.LOCATE,
-                call ->
-                    answerRead(
-                        call,
-                        call.getRequest().getAcceptsProgress(),
-                        holdsReads,
-                        () -> locate(call)))
-            .handle(Methods.FETCH, this::admitFetch)
+                Methods.FETCH,
+                call -> admitFetch(call, call.getRequest().getFailOnStall(), () -> fetch(call)))
             .handle(
                 Methods.REPORT_WAITS,
                 call -> {
@@ -130,6 +136,11 @@ final class ScriptedServer {
                   corruptionReports.add(call.getRequest());
                   call.respond(Empty.getDefaultInstance());
                 });
+    if (!cluster.hasPreviousVersionServers()) {
+      service.handle(
+          Methods.FETCH_RANGES,
+          call -> admitFetch(call, call.getRequest().getFailOnStall(), () -> fetchRanges(call)));
+    }
     rpcServer = new RpcServer(process, cluster.network.attach(process), () -> keyRing, service);
     rpcServer.setIdentity(serverId, cluster.scheduler.getRandom().nextLong());
     try {
@@ -174,12 +185,26 @@ final class ScriptedServer {
     heldAnswers.clear();
   }
 
-  /** Answers the oldest held request, and tells the other readers. */
+  /**
+   * Like a real server, holds reads until the disk's timeout, and then answers without its blocks.
+   */
+  void hangDisk() {
+    holdsReads = true;
+    isCached = false;
+    cluster.scheduler.schedule(
+        Duration.ofSeconds(20),
+        () -> {
+          blocks.clear();
+          locateRewriter = response -> response.toBuilder().setIncomplete(true).build();
+          releaseHeldAnswers();
+        });
+  }
+
+  /** Answers the oldest held request. */
   void advanceReadQueue() {
     if (!heldAnswers.isEmpty()) {
       heldAnswers.remove(0).run();
     }
-    readProgress.reportProgress();
   }
 
   void admitOnlyRedirectedPushes() {
@@ -220,19 +245,29 @@ final class ScriptedServer {
     }
   }
 
-  /** Like a real server, refuses a held read that is no longer awaited. */
-  private void answerRead(Call<?, ?> call, boolean acceptsProgress, boolean isHeld, Runnable read) {
-    ReadProgress.PendingRead pendingRead = readProgress.addRead(call.getSession(), acceptsProgress);
+  private void answerRead(Call<?, ?> call, boolean isHeld, Runnable read) {
     answer(
         isHeld,
         () -> {
-          if (pendingRead.isAwaited()) {
-            read.run();
+          if (call.isCancelled() && !cluster.hasPreviousVersionServers()) {
+            call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "cancelled"));
           } else {
-            call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "expired read"));
+            read.run();
           }
-          readProgress.removeRead(pendingRead, true);
         });
+  }
+
+  private void admitLocate(Call<LocateRequest, LocateResponse> call) {
+    locateCount++;
+    if (!isCached && call.getRequest().getMemoryOnly() && !cluster.hasPreviousVersionServers()) {
+      call.respond(
+          LocateResponse.newBuilder()
+              .setUncached(true)
+              .setQueuedDiskBytes(queuedDiskBytes)
+              .build());
+    } else {
+      answerRead(call, holdsReads, () -> locate(call));
+    }
   }
 
   private PayloadReceiver admitPush(Call<PushRequest, PushResponse> call) {
@@ -260,7 +295,6 @@ final class ScriptedServer {
 
   /** The run id of a block is its index in {@link #blocks}. */
   private void locate(Call<LocateRequest, LocateResponse> call) {
-    locateCount++;
     LocateRequest request = call.getRequest();
     AttemptSet attempts = AttemptSet.decode(request.getAttempts().asReadOnlyByteBuffer());
     BlockIndex entries = new BlockIndex();
@@ -280,13 +314,7 @@ final class ScriptedServer {
             && !isOmittedFromFetch.test(block)) {
           inlineBlocks.writeBytes(block.duplicate().clear());
         } else {
-          entries.add(
-              index,
-              attemptId,
-              partition,
-              BlockFormat.getSequence(block, 0),
-              block.capacity() - BlockFormat.HEADER_BYTES,
-              BlockFormat.isLast(block, 0));
+          addEntry(index, entries);
         }
       }
     }
@@ -295,23 +323,49 @@ final class ScriptedServer {
             .setBlockIndex(ByteString.copyFrom(entries.encode()))
             .setNextCursor(index < blocks.size() ? index : 0)
             .build();
-    call.respond(locateRewriter.apply(response), inlineBlocks);
+    response = locateRewriter.apply(response);
+    if (request.getMaxRangeBytes() > 0 && !cluster.hasPreviousVersionServers()) {
+      RangeSummarizer summarizer = new RangeSummarizer(request.getMaxRangeBytes());
+      summarizer.addEntries(BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()));
+      ByteString ranges = ByteString.copyFrom(summarizer.getRanges().encode());
+      response = response.toBuilder().clearBlockIndex().setBlockRanges(ranges).build();
+    }
+    sendBlocks(call, response, inlineBlocks);
   }
 
-  private void admitFetch(Call<FetchRequest, FetchResponse> call) {
-    if (hasStalledDisk && call.getRequest().getFailOnStall()) {
+  private void addEntry(int index, BlockIndex entries) {
+    ByteBuffer block = blocks.get(index);
+    entries.add(
+        index,
+        BlockFormat.getAttemptId(block, 0),
+        BlockFormat.getPartition(block, 0),
+        BlockFormat.getSequence(block, 0),
+        block.capacity() - BlockFormat.HEADER_BYTES,
+        BlockFormat.isLast(block, 0));
+  }
+
+  private void admitFetch(Call<?, ?> call, boolean failOnStall, Runnable read) {
+    if (hasStalledDisk && failOnStall) {
       throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "stalled read");
     }
-    answerRead(
-        call,
-        call.getRequest().getAcceptsProgress(),
-        holdsReads || hasStalledDisk,
-        () -> fetch(call));
+    answerRead(call, holdsReads || hasStalledDisk, read);
+  }
+
+  private void fetchRanges(Call<FetchRangesRequest, FetchResponse> call) {
+    FetchRangesRequest request = call.getRequest();
+    BlockIndex entries = new BlockIndex();
+    IntStream.range(0, blocks.size()).forEach(index -> addEntry(index, entries));
+    BlockRanges ranges = BlockRanges.decode(request.getBlockRanges().asReadOnlyByteBuffer());
+    RangeFilter filter = new RangeFilter(ranges, request.getMaxBytes());
+    filter.addEntries(entries);
+    sendEntries(call, filter.getEntries());
   }
 
   private void fetch(Call<FetchRequest, FetchResponse> call) {
-    BlockIndex entries =
-        BlockIndex.decode(call.getRequest().getBlockIndex().asReadOnlyByteBuffer());
+    sendEntries(call, BlockIndex.decode(call.getRequest().getBlockIndex().asReadOnlyByteBuffer()));
+  }
+
+  private void sendEntries(Call<?, FetchResponse> call, BlockIndex entries) {
     ByteBuf payload = Unpooled.buffer();
     for (int index = 0; index < entries.size(); index++) {
       int runId = (int) entries.getRunId(index);
@@ -319,6 +373,12 @@ final class ScriptedServer {
         payload.writeBytes(blocks.get(runId).duplicate().clear());
       }
     }
-    call.respond(FetchResponse.getDefaultInstance(), payload);
+    sendBlocks(call, FetchResponse.getDefaultInstance(), payload);
+  }
+
+  private <R extends MessageLite> void sendBlocks(Call<?, R> call, R response, ByteBuf payload) {
+    diskReadCount += isCached ? 0 : 1;
+    servedBytes += payload.readableBytes();
+    call.respond(response, payload);
   }
 }

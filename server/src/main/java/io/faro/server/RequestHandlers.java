@@ -77,6 +77,7 @@ final class RequestHandlers {
             .handle(Methods.ACQUIRE_CREDIT, pushes::acquireCredit)
             .handle(Methods.LOCATE, reads::locate)
             .handle(Methods.FETCH, reads::fetch)
+            .handle(Methods.FETCH_RANGES, reads::fetchRanges)
             .handle(Methods.REPORT_CORRUPTION, reads::checkReportedBlocks)
             .handle(Methods.REPORT_WAITS, this::recordWaits)
             .handle(Methods.GET_PHASE, call -> call.respond(phase.toNotice()))

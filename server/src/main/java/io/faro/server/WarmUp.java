@@ -4,10 +4,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
 import io.faro.core.Durability;
+import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
-import io.faro.core.block.BlockIndex;
+import io.faro.core.block.BlockRanges;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
@@ -21,9 +22,8 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
-import io.faro.transport.proto.FetchRequest;
+import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.LocateRequest;
-import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.Method;
@@ -121,25 +121,27 @@ final class WarmUp {
     call(Methods.PUSH, request, Unpooled.wrappedBuffer(blocks));
   }
 
-  /** Locates one partition, and fetches the first block that was not returned inline. */
+  /** Locates one partition in memory and on disk, and fetches the first range that is listed. */
   private void readPartition(ShuffleKey shuffle, int partition) {
-    LocateRequest locateRequest =
+    LocateRequest.Builder locateRequest =
         LocateRequest.newBuilder()
             .setApplicationId(shuffle.applicationId())
             .setShuffleId(shuffle.shuffleId())
             .addAllPartitionRanges(List.of(partition, partition + 1))
             .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()))
             .setMaxInlineBytes(4 * PAYLOAD_BYTES)
-            .build();
-    LocateResponse page = call(Methods.LOCATE, locateRequest, Unpooled.EMPTY_BUFFER);
-    ByteString entries = page.getBlockIndex();
-    FetchRequest fetchRequest =
-        FetchRequest.newBuilder()
+            .setMaxRangeBytes(4 * PAYLOAD_BYTES);
+    call(Methods.LOCATE, locateRequest.clone().setMemoryOnly(true).build(), Unpooled.EMPTY_BUFFER);
+    ByteString ranges =
+        call(Methods.LOCATE, locateRequest.build(), Unpooled.EMPTY_BUFFER).getBlockRanges();
+    FetchRangesRequest fetchRequest =
+        FetchRangesRequest.newBuilder()
             .setApplicationId(shuffle.applicationId())
             .setShuffleId(shuffle.shuffleId())
-            .setBlockIndex(entries.substring(0, Math.min(entries.size(), BlockIndex.ENTRY_BYTES)))
+            .setBlockRanges(ranges.substring(0, Math.min(ranges.size(), BlockRanges.RANGE_BYTES)))
+            .setMaxBytes(Limits.MAX_FETCH_BYTES)
             .build();
-    call(Methods.FETCH, fetchRequest, Unpooled.EMPTY_BUFFER);
+    call(Methods.FETCH_RANGES, fetchRequest, Unpooled.EMPTY_BUFFER);
   }
 
   private <Q extends MessageLite, R extends MessageLite> R call(

@@ -12,11 +12,17 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
+/** The progress frames without which a client of 0.1.0 times out in a long queue. */
 class ReadProgressTest extends ClusterFixture {
   /** Three times the buffer, so that the first half is only on disk. */
   private static final int BLOCK_COUNT = 200;
@@ -36,28 +42,31 @@ class ReadProgressTest extends ClusterFixture {
   }
 
   @Test
-  void suspendsTheTimeoutOfAQueuedReadOnlyIfItAcceptsProgress() {
+  void reportsProgressToAQueuedReadOnlyIfItAcceptsIt() {
     Runnable endDelay = cluster.getFiles(1).delayReads(Duration.ofSeconds(2));
     for (int attemptId = 2; attemptId < BLOCK_COUNT / 2; attemptId++) {
       startRead(otherReader, attemptId, true, TestClient.TIMEOUT);
     }
     waitUntil(() -> cluster.getStatus(1).waitingReadCount() > BLOCK_COUNT / 4);
+    ProgressCounter otherCounter = new ProgressCounter();
+    startRead(cluster.connect(1, otherCounter), 1, false, TestClient.TIMEOUT);
+    ProgressCounter acceptingCounter = new ProgressCounter();
     CompletableFuture<LocateResponse> acceptingRead =
-        startRead(cluster.connect(1), 0, true, Duration.ofSeconds(8));
-    CompletableFuture<LocateResponse> earlierVersionRead =
-        startRead(cluster.connect(1), 1, false, Duration.ofSeconds(9));
+        startRead(cluster.connect(1, acceptingCounter), 0, true, TestClient.TIMEOUT);
 
-    assertFailsWith(ErrorCode.ERROR_CODE_TIMEOUT, () -> TestClient.await(earlierVersionRead));
+    waitUntil(() -> acceptingCounter.frameCount.get() >= 3);
     endDelay.run();
 
+    assertThat(otherCounter.frameCount).hasValue(0);
     assertThat(acceptingRead).succeedsWithin(TestClient.TIMEOUT);
   }
 
   @Test
   void reportsNoProgressWhileADiskHangs() {
     Runnable endDelay = cluster.getFiles(1).delayReads(TestClient.TIMEOUT);
+    ProgressCounter counter = new ProgressCounter();
     CompletableFuture<LocateResponse> read =
-        startRead(cluster.connect(1), 0, true, Duration.ofSeconds(8));
+        startRead(cluster.connect(1, counter), 0, true, Duration.ofSeconds(8));
     FetchRequest emptyFetch =
         FetchRequest.newBuilder().setApplicationId(otherReader.applicationId()).build();
 
@@ -69,6 +78,20 @@ class ReadProgressTest extends ClusterFixture {
     endDelay.run();
 
     assertFailsWith(ErrorCode.ERROR_CODE_TIMEOUT, () -> TestClient.await(read));
+    assertThat(counter.frameCount).hasValue(0);
+  }
+
+  /** Counts the received chunks that contain the start of a progress frame. */
+  private static final class ProgressCounter implements Consumer<ByteBuf> {
+    private static final ByteBuf FRAME_START =
+        Unpooled.wrappedBuffer(new byte[] {'F', 'R', 1, 6, 0, 1});
+
+    final AtomicInteger frameCount = new AtomicInteger();
+
+    @Override
+    public void accept(ByteBuf bytes) {
+      frameCount.addAndGet(ByteBufUtil.indexOf(FRAME_START, bytes) >= 0 ? 1 : 0);
+    }
   }
 
   private static CompletableFuture<LocateResponse> startRead(

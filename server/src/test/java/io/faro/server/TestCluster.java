@@ -14,6 +14,7 @@ import io.faro.transport.Methods;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.ServerPhase;
@@ -21,6 +22,7 @@ import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcService;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 
@@ -149,9 +152,19 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestClient connect(int serverId, Principal principal) {
+    return connect(serverId, principal, network);
+  }
+
+  /** Returns a client whose received bytes pass through {@code observer}. */
+  TestClient connect(int serverId, Consumer<ByteBuf> observer) {
+    return connect(
+        serverId, Principal.ofApplication(APPLICATION_ID), new ObservedNetwork(network, observer));
+  }
+
+  private TestClient connect(int serverId, Principal principal, Network clientNetwork) {
     List<ServerPhase> notices = new CopyOnWriteArrayList<>();
     RpcConnection connection =
-        new RpcClient(platform, network, () -> keyRing.issue(principal))
+        new RpcClient(platform, clientNetwork, () -> keyRing.issue(principal))
             .connect(
                 getServer(serverId).getAddress(),
                 Methods.PHASE_CHANGED.newListener(notice -> notices.add(notice.getPhase())))

@@ -15,6 +15,7 @@ import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.DiskRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.EndApplicationRequest;
+import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.FetchResponse;
 import io.faro.transport.proto.HeartbeatRequest;
@@ -57,6 +58,14 @@ public final class Methods {
       Method.of(3, "locate", LocateRequest::parser, LocateResponse::parser, APPLICATION, CLUSTER);
   public static final Method<FetchRequest, FetchResponse> FETCH =
       Method.of(4, "fetch", FetchRequest::parser, FetchResponse::parser, APPLICATION, CLUSTER);
+  public static final Method<FetchRangesRequest, FetchResponse> FETCH_RANGES =
+      Method.of(
+          31,
+          "fetch_ranges",
+          FetchRangesRequest::parser,
+          FetchResponse::parser,
+          APPLICATION,
+          CLUSTER);
   public static final Method<CorruptionReport, Empty> REPORT_CORRUPTION =
       Method.of(
           5, "report_corruption", CorruptionReport::parser, Empty::parser, APPLICATION, CLUSTER);

@@ -1,5 +1,6 @@
 package io.faro.core.block;
 
+import io.faro.core.Limits;
 import java.nio.ByteBuffer;
 
 /**
@@ -80,6 +81,31 @@ public final class BlockIndex {
 
   public int getPayloadLength(int index) {
     return entries.getInt(index * ENTRY_BYTES + 24) & ~BlockFormat.LAST_FLAG;
+  }
+
+  /** Returns the length of header and payload. */
+  public int getBlockLength(int index) {
+    return (int)
+        Math.min(Integer.MAX_VALUE, (long) BlockFormat.HEADER_BYTES + getPayloadLength(index));
+  }
+
+  public long sumBlockLengths() {
+    long byteCount = 0;
+    for (int index = 0; index < size(); index++) {
+      byteCount += getBlockLength(index);
+    }
+    return byteCount;
+  }
+
+  /** Requires the entries to fit in one fetch, and returns the bytes of their blocks. */
+  public long checkFetchSize() {
+    long byteCount = sumBlockLengths();
+    if (size() > Limits.MAX_FETCH_BLOCKS || byteCount > Limits.MAX_FETCH_BYTES) {
+      throw new IllegalArgumentException(
+          "a fetch of %d blocks and %d bytes exceeds the limit of %d blocks and %d bytes"
+              .formatted(size(), byteCount, Limits.MAX_FETCH_BLOCKS, Limits.MAX_FETCH_BYTES));
+    }
+    return byteCount;
   }
 
   public boolean isLast(int index) {

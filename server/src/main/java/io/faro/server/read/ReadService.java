@@ -5,15 +5,14 @@ import com.google.protobuf.UnsafeByteOperations;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.AttemptSet;
-import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
+import io.faro.core.block.BlockRanges;
+import io.faro.core.block.RangeFilter;
 import io.faro.core.runtime.Platform;
-import io.faro.server.flow.Headroom;
 import io.faro.server.flow.MemoryBudget;
-import io.faro.server.flow.MemoryBudget.Reservation;
-import io.faro.server.flow.ReadProgress;
-import io.faro.server.metrics.Counter;
 import io.faro.server.metrics.Counters;
+import io.faro.server.read.RangeReader.Summary;
+import io.faro.server.read.ReadQueue.Demand;
 import io.faro.server.request.ApplicationTable;
 import io.faro.server.request.Failures;
 import io.faro.server.request.PhaseState;
@@ -23,36 +22,33 @@ import io.faro.storage.LocateResult;
 import io.faro.storage.ReadControl;
 import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.FetchResponse;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.Reply;
+import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Serves reads. Each holds memory from before it touches the store until its response has left the
- * process, so slow readers cannot exhaust the server. Thread-safe.
+ * Answers the read requests. Readers use ranges; repair and the readers of 0.1.0 use one index
+ * entry for each block. Thread-safe.
  */
 public final class ReadService {
-  /** One application may use 4/5 of the read memory. */
-  private static final int SHARE_FACTOR = 4;
-
-  /** {@link ReadProgress} ends a wait much earlier unless the queue advances. */
-  private static final Duration MAX_MEMORY_WAIT = Duration.ofHours(1);
-
   private static final int MAX_INDEX_PAGE_BYTES = Limits.MAX_FETCH_BLOCKS * BlockIndex.ENTRY_BYTES;
+  private static final int INDEX_THREAD_COUNT = 4;
 
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
-  private final Counters counters;
-  private final MemoryBudget budget;
+  private final ReadQueue queue;
+  private final RangeReader rangeReader;
   private final ReadProgress progress;
 
   public ReadService(
@@ -65,14 +61,10 @@ public final class ReadService {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
-    this.counters = counters;
+    this.queue = new ReadQueue(platform, counters, readBufferBytes);
+    this.rangeReader =
+        new RangeReader(store, platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT));
     this.progress = new ReadProgress(platform);
-    this.budget =
-        new MemoryBudget(
-            platform,
-            MemoryBudget.newFixedPool(readBufferBytes),
-            new Headroom(SHARE_FACTOR, 0),
-            MAX_MEMORY_WAIT);
   }
 
   public void locate(Call<LocateRequest, LocateResponse> call) {
@@ -85,44 +77,63 @@ public final class ReadService {
             AttemptSet.decode(request.getAttempts().asReadOnlyByteBuffer()),
             request.getMaxInlineBytes(),
             request.getCursor());
-    serveRead(
+    ReadControl control =
+        new ReadControl(request.getFailOnStall(), request.getMemoryOnly(), call::isCancelled);
+    if (request.getMaxRangeBytes() <= 0) {
+      servePerBlock(
+          call,
+          shuffle,
+          request.getAcceptsProgress(),
+          query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
+          () -> store.locate(query, control).thenApply(ReadService::toPerBlockReply));
+    } else {
+      endCall(
+          call,
+          control.memoryOnly()
+              ? locateInMemory(call, query, control)
+              : locateOnDisk(call, query, control));
+    }
+  }
+
+  public void fetchRanges(Call<FetchRangesRequest, FetchResponse> call) {
+    FetchRangesRequest request = call.getRequest();
+    ShuffleKey shuffle = authorizeRead(call, request.getApplicationId(), request.getShuffleId());
+    BlockRanges ranges = BlockRanges.decode(request.getBlockRanges().asReadOnlyByteBuffer());
+    RangeFilter filter = new RangeFilter(ranges, request.getMaxBytes());
+    LocateQuery query =
+        new LocateQuery(shuffle, ranges.toPartitionRanges(), ranges.toAttemptSet(), 0, 0);
+    ReadControl control = new ReadControl(request.getFailOnStall(), false, call::isCancelled);
+    long diskBytes = request.getExpectsCached() ? 0 : request.getMaxBytes();
+    endCall(
         call,
-        shuffle,
-        request.getAcceptsProgress(),
-        query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
-        () ->
-            store
-                .locate(query, new ReadControl(request.getFailOnStall(), false, call::isCancelled))
-                .thenApply(ReadService::toReply));
+        queue.runAndRespond(
+            call,
+            newDemand(call, shuffle, request.getMaxBytes(), diskBytes, 0),
+            () -> rangeReader.fetch(query, control, filter).thenApply(ReadService::toFetchReply)));
   }
 
   public void fetch(Call<FetchRequest, FetchResponse> call) {
     FetchRequest request = call.getRequest();
     ShuffleKey shuffle = authorizeRead(call, request.getApplicationId(), request.getShuffleId());
     BlockIndex entries = BlockIndex.decode(request.getBlockIndex().asReadOnlyByteBuffer());
-    serveRead(
+    ReadControl control = new ReadControl(request.getFailOnStall(), false, call::isCancelled);
+    servePerBlock(
         call,
         shuffle,
         request.getAcceptsProgress(),
-        sumBlockBytes(entries),
-        () ->
-            store
-                .fetch(
-                    shuffle,
-                    entries,
-                    new ReadControl(request.getFailOnStall(), false, call::isCancelled))
-                .thenApply(blocks -> new Reply<>(FetchResponse.getDefaultInstance(), blocks)));
+        entries.checkFetchSize(),
+        () -> store.fetch(shuffle, entries, control).thenApply(ReadService::toFetchReply));
   }
 
   public void checkReportedBlocks(Call<CorruptionReport, Empty> call) {
     CorruptionReport report = call.getRequest();
     ShuffleKey shuffle = authorizeRead(call, report.getApplicationId(), report.getShuffleId());
     BlockIndex entries = BlockIndex.decode(report.getBlockIndex().asReadOnlyByteBuffer());
-    serveRead(
+    servePerBlock(
         call,
         shuffle,
         /* acceptsProgress= */ false,
-        sumBlockBytes(entries),
+        entries.checkFetchSize(),
         () ->
             store
                 .checkBlocks(shuffle, entries)
@@ -138,7 +149,105 @@ public final class ReadService {
   }
 
   public MemoryBudget getBudget() {
-    return budget;
+    return queue.getBudget();
+  }
+
+  private CompletableFuture<Void> locateInMemory(
+      Call<LocateRequest, LocateResponse> call, LocateQuery query, ReadControl control) {
+    return queue.runAndRespond(
+        call,
+        newDemand(call, query.shuffle(), query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES, 0, 0),
+        () ->
+            rangeReader
+                .summarize(query, control, call.getRequest().getMaxRangeBytes())
+                .thenApply(
+                    summary ->
+                        toReply(
+                            summary.pages(), summary.ranges(), summary.pages().inlineBlocks())));
+  }
+
+  /** Reads the index first, so that the blocks wait for memory and disks by their real size. */
+  private CompletableFuture<Void> locateOnDisk(
+      Call<LocateRequest, LocateResponse> call, LocateQuery query, ReadControl control) {
+    LocateQuery indexQuery =
+        new LocateQuery(
+            query.shuffle(), query.partitionRanges(), query.attempts(), 0, query.cursor());
+    int maxRangeBytes = call.getRequest().getMaxRangeBytes();
+    int indexBytes = ReadQueue.SMALL_READ_BYTES;
+    return queue
+        .runStep(
+            newDemand(call, query.shuffle(), indexBytes, indexBytes, 0),
+            () -> rangeReader.summarize(indexQuery, control, maxRangeBytes))
+        .thenCompose(summary -> respondWithSummary(call, query, control, summary));
+  }
+
+  /** Sends the blocks if all fit in the response and are readable, and otherwise their ranges. */
+  private CompletableFuture<Void> respondWithSummary(
+      Call<LocateRequest, LocateResponse> call,
+      LocateQuery query,
+      ReadControl control,
+      Summary summary) {
+    summary.pages().inlineBlocks().release();
+    BlockIndex entries = summary.pages().entries();
+    long byteCount = entries.sumBlockLengths();
+    int rangeBytes = summary.ranges().size() * BlockRanges.RANGE_BYTES;
+    Reply<LocateResponse> rangesReply =
+        toReply(summary.pages(), summary.ranges(), Unpooled.EMPTY_BUFFER);
+    if (byteCount == 0 || byteCount > query.maxInlineBytes()) {
+      return queue.runAndRespond(
+          call,
+          newDemand(call, query.shuffle(), 0, 0, rangeBytes),
+          () -> CompletableFuture.completedFuture(rangesReply));
+    }
+    int heapBytes = rangeBytes + entries.size() * BlockIndex.ENTRY_BYTES;
+    return queue.runAndRespond(
+        call,
+        newDemand(call, query.shuffle(), byteCount, byteCount, heapBytes),
+        () ->
+            store
+                .fetch(query.shuffle(), entries, control)
+                .thenApply(
+                    blocks -> {
+                      if (blocks.readableBytes() == byteCount) {
+                        return toReply(summary.pages(), new BlockRanges(), blocks);
+                      }
+                      blocks.release();
+                      return rangesReply;
+                    }));
+  }
+
+  private <R extends MessageLite> void servePerBlock(
+      Call<?, R> call,
+      ShuffleKey shuffle,
+      boolean acceptsProgress,
+      long maxResponseBytes,
+      Supplier<CompletableFuture<Reply<R>>> read) {
+    ReadProgress.PendingRead pendingRead = progress.addRead(call.getSession(), acceptsProgress);
+    Demand demand =
+        new Demand(
+            shuffle.applicationId(),
+            maxResponseBytes,
+            maxResponseBytes,
+            call.getRequest().getSerializedSize(),
+            () -> !call.isCancelled() && pendingRead.isAwaited());
+    endCall(
+        call,
+        queue
+            .runAndRespond(call, demand, read)
+            .whenComplete((ignored, failure) -> progress.removeRead(pendingRead)));
+  }
+
+  private void endCall(Call<?, ?> call, CompletableFuture<Void> responded) {
+    responded.whenComplete(
+        (ignored, failure) -> {
+          if (failure == null) {
+            progress.recordCompletion();
+          } else if (call.isCancelled()) {
+            call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "cancelled"));
+          } else {
+            call.fail(Failures.toRpcException(failure));
+          }
+        });
   }
 
   private ShuffleKey authorizeRead(Call<?, ?> call, long applicationId, int shuffleId) {
@@ -147,66 +256,41 @@ public final class ReadService {
     return new ShuffleKey(applicationId, shuffleId);
   }
 
-  private <Q extends MessageLite, R extends MessageLite> void serveRead(
-      Call<Q, R> call,
-      ShuffleKey shuffle,
-      boolean acceptsProgress,
-      long maxResponseBytes,
-      Supplier<CompletableFuture<Reply<R>>> read) {
-    int requestBytes = call.getRequest().getSerializedSize();
-    ReadProgress.PendingRead pendingRead = progress.addRead(call.getSession(), acceptsProgress);
-    CompletableFuture<Reservation> reserved =
-        budget.reserve(
-            shuffle.applicationId(),
-            maxResponseBytes + requestBytes,
-            /* urgent= */ false,
-            requestBytes,
-            () -> !call.isCancelled() && pendingRead.isAwaited());
-    reserved
-        .thenCompose(
-            reservation -> read.get().thenCompose(reply -> sendReply(call, reply, reservation)))
-        .whenComplete(
-            (ignored, failure) -> {
-              progress.removeRead(pendingRead, failure == null);
-              reserved.thenAccept(Reservation::release);
-              if (failure != null) {
-                call.fail(Failures.toRpcException(failure));
-              }
-            });
+  private static Demand newDemand(
+      Call<?, ?> call, ShuffleKey shuffle, long memoryBytes, long diskBytes, int heapBytes) {
+    return new Demand(
+        shuffle.applicationId(),
+        memoryBytes,
+        diskBytes,
+        heapBytes + call.getRequest().getSerializedSize(),
+        () -> !call.isCancelled());
   }
 
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Void> sendReply(
-      Call<Q, R> call, Reply<R> reply, Reservation reservation) {
-    ByteBuf payload = reply.payload();
-    long responseBytes = payload.capacity() + (long) reply.response().getSerializedSize();
-    counters.add(Counter.FETCHED_BYTES, payload.readableBytes());
-    CompletableFuture<Void> sent = call.respond(reply.response(), payload);
-    reservation.shrinkTo(responseBytes);
-    return sent;
-  }
-
-  private static Reply<LocateResponse> toReply(LocateResult result) {
+  private Reply<LocateResponse> toReply(LocateResult pages, BlockRanges ranges, ByteBuf blocks) {
     return new Reply<>(
-        LocateResponse.newBuilder()
-            .setBlockIndex(UnsafeByteOperations.unsafeWrap(result.entries().encode()))
-            .setNextCursor(result.nextCursor())
-            .setIncomplete(result.incomplete())
+        newResponse(pages)
+            .setBlockRanges(UnsafeByteOperations.unsafeWrap(ranges.encode()))
+            .setQueuedDiskBytes(queue.getQueuedDiskBytes())
             .build(),
-        result.inlineBlocks());
+        blocks);
   }
 
-  /** Returns the bytes of the blocks of {@code entries}, which must be within the limits. */
-  private static long sumBlockBytes(BlockIndex entries) {
-    long byteCount = 0;
-    for (int index = 0; index < entries.size(); index++) {
-      byteCount += BlockFormat.HEADER_BYTES + (long) entries.getPayloadLength(index);
-    }
-    if (entries.size() > Limits.MAX_FETCH_BLOCKS || byteCount > Limits.MAX_FETCH_BYTES) {
-      throw new IllegalArgumentException(
-          "block_index names %d blocks of %d bytes; the limits are %d and %d"
-              .formatted(
-                  entries.size(), byteCount, Limits.MAX_FETCH_BLOCKS, Limits.MAX_FETCH_BYTES));
-    }
-    return byteCount;
+  private static Reply<LocateResponse> toPerBlockReply(LocateResult page) {
+    return new Reply<>(
+        newResponse(page)
+            .setBlockIndex(UnsafeByteOperations.unsafeWrap(page.entries().encode()))
+            .build(),
+        page.inlineBlocks());
+  }
+
+  private static LocateResponse.Builder newResponse(LocateResult page) {
+    return LocateResponse.newBuilder()
+        .setNextCursor(page.nextCursor())
+        .setIncomplete(page.incomplete())
+        .setUncached(page.uncached());
+  }
+
+  private static Reply<FetchResponse> toFetchReply(ByteBuf blocks) {
+    return new Reply<>(FetchResponse.getDefaultInstance(), blocks);
   }
 }

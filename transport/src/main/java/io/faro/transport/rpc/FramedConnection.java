@@ -30,15 +30,10 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
 
-  /** A backlog is assumed for this long after a frame has taken more than one tick. */
-  private static final int BACKLOG_TICK_COUNT = 4;
-
   private static final Frame KEEPALIVE = new Frame(Frame.KEEPALIVE, 0, 0, new byte[0], 0);
 
-  /** A keepalive which also says that a request is in a queue that advances. */
+  /** A keepalive which tells a client of 0.1.0 that a request is in a queue that advances. */
   static final Frame PROGRESS = new Frame(Frame.KEEPALIVE, 1, 0, new byte[0], 0);
-
-  private static final int PROGRESS_TICK_COUNT = 8;
 
   /** The protocol of one end. */
   interface Endpoint extends FrameDecoder.Listener {
@@ -66,10 +61,8 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   private EventLoop.@Nullable Timer tickTimer;
   private boolean sentSinceTick;
   private boolean receivedAnyBytes;
-  private volatile int silentTickCount;
+  private int silentTickCount;
   private int partialFrameTickCount;
-  private volatile int remainingBacklogTickCount;
-  private volatile int remainingProgressTickCount;
   private boolean closed;
 
   FramedConnection(ByteStream stream, ByteBufAllocator allocator, Endpoint endpoint) {
@@ -109,21 +102,6 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
       silentTickCount = 0;
       tickTimer = stream.getLoop().scheduleRepeating(TICK_INTERVAL, () -> runOrClose(this::onTick));
     }
-  }
-
-  /** Returns how long the peer has sent nothing while this end was busy. Thread-safe. */
-  Duration getSilence() {
-    return TICK_INTERVAL.multipliedBy(silentTickCount);
-  }
-
-  /** Returns whether frames arrive so slowly that others may wait behind them. Thread-safe. */
-  boolean hasBacklog() {
-    return remainingBacklogTickCount > 0;
-  }
-
-  /** Returns whether there is a backlog, or the peer has just reported progress. Thread-safe. */
-  boolean isProgressing() {
-    return hasBacklog() || remainingProgressTickCount > 0;
   }
 
   void close(String reason) {
@@ -186,9 +164,6 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     if (frame.methodId() == Frame.CANCEL_METHOD_ID) {
       endpoint.onCancel(frame.requestId());
     }
-    if (frame.methodId() == PROGRESS.methodId() && tickTimer != null) {
-      remainingProgressTickCount = PROGRESS_TICK_COUNT;
-    }
     return null;
   }
 
@@ -210,13 +185,9 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     Duration frameTimeout = endpoint.getFrameTimeout();
     silentTickCount = isBusy() ? silentTickCount + 1 : 0;
     partialFrameTickCount = decoder.hasPartialFrame() ? partialFrameTickCount + 1 : 0;
-    boolean receivingSlowFrame = partialFrameTickCount > 1 && silentTickCount == 1;
-    remainingBacklogTickCount =
-        receivingSlowFrame ? BACKLOG_TICK_COUNT : Math.max(0, remainingBacklogTickCount - 1);
-    remainingProgressTickCount = Math.max(0, remainingProgressTickCount - 1);
     if (!isBusy()) {
       stopTicking();
-    } else if (getSilence().compareTo(silenceTimeout) >= 0) {
+    } else if (TICK_INTERVAL.multipliedBy(silentTickCount).compareTo(silenceTimeout) >= 0) {
       close(
           "the peer was silent for "
               + silenceTimeout.toMillis()
@@ -237,8 +208,6 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     if (tickTimer != null) {
       tickTimer.cancel();
       tickTimer = null;
-      remainingBacklogTickCount = 0;
-      remainingProgressTickCount = 0;
     }
   }
 }

@@ -91,21 +91,6 @@ public final class RpcConnection {
     return !closed.isDone();
   }
 
-  /** Returns whether half of {@link #SILENCE_TIMEOUT} has passed. */
-  public boolean isSuspected() {
-    return connection.getSilence().multipliedBy(2).compareTo(SILENCE_TIMEOUT) >= 0;
-  }
-
-  /** Returns whether responses arrive so slowly that others may wait behind them. */
-  public boolean hasBacklog() {
-    return connection.hasBacklog();
-  }
-
-  /** Returns whether there is a backlog, or the peer reports that its queue advances. */
-  public boolean isProgressing() {
-    return connection.isProgressing();
-  }
-
   /** Returns a future that completes normally, with the cause, when the connection ends. */
   public CompletableFuture<RpcException> getCloseFuture() {
     return closed;
@@ -124,8 +109,8 @@ public final class RpcConnection {
 
   /**
    * Calls a method, and takes ownership of {@code payload}, which may be composite or empty. The
-   * timeout has a resolution of 250 ms, and is suspended while {@link #isProgressing}. Cancelling
-   * the future asks the peer to drop the request, which may have been applied already.
+   * timeout has a resolution of 250 ms. Cancelling the future asks the peer to drop the request,
+   * which may have been applied already.
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
@@ -277,7 +262,7 @@ public final class RpcConnection {
     final Method<?, R> method;
     final Duration timeout;
     final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
-    long deadlineNanos;
+    final long deadlineNanos;
 
     PendingCall(Method<?, R> method, Duration timeout, long startNanos) {
       this.method = method;
@@ -323,10 +308,6 @@ public final class RpcConnection {
 
     @Override
     public void onTick() {
-      if (isProgressing()) {
-        long tickNanos = FramedConnection.TICK_INTERVAL.toNanos();
-        pendingCalls.values().forEach(call -> call.deadlineNanos += tickNanos);
-      }
       long nowNanos = platform.getNanoTime();
       List<Integer> expiredIds =
           pendingCalls.entrySet().stream()

@@ -96,7 +96,7 @@ public final class Session {
             });
   }
 
-  /** Suspends the timeouts of the peer's calls for 2 s. */
+  /** Suspends the timeouts of the calls of a client of 0.1.0 for 2 s. */
   public void reportProgress() {
     stream.getLoop().execute(() -> connection.send(FramedConnection.PROGRESS));
   }

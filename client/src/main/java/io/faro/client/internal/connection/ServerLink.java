@@ -63,7 +63,7 @@ public final class ServerLink {
   private static final Duration SLOW_READ_PENALTY = Duration.ofSeconds(10);
 
   /** Bounds the wait for a server that sends keepalives but never answers. */
-  private static final Duration MAX_QUEUE_TIME = Duration.ofHours(1);
+  public static final Duration MAX_QUEUE_TIME = Duration.ofHours(1);
 
   private final ClientContext context;
   private final ServerTable table;
@@ -90,7 +90,6 @@ public final class ServerLink {
 
   private long lastResponseNanos;
   private long slowReadNanos;
-  private long startMapVersion;
 
   ServerLink(ClientContext context, ServerTable table, RpcClient rpcClient, Member member) {
     this.context = context;
@@ -142,29 +141,12 @@ public final class ServerLink {
     return !context.hasElapsed(lastResponseNanos, RESPONSIVE_PERIOD);
   }
 
-  /** Returns whether responses are arriving, but so slowly that others may wait behind them. */
-  public boolean hasBacklog() {
-    RpcConnection openConnection = getConnection();
-    return openConnection != null && openConnection.hasBacklog();
-  }
-
-  /** Returns whether requests wait for a transfer, or in a queue of the server that advances. */
-  public boolean isProgressing() {
-    RpcConnection openConnection = getConnection();
-    return openConnection != null && openConnection.isProgressing();
-  }
-
   public boolean isSlowForReads() {
     return !context.hasElapsed(slowReadNanos, SLOW_READ_PENALTY);
   }
 
   public boolean isReportedDead() {
     return member.status() == Member.Status.DEAD;
-  }
-
-  /** Returns the cluster map version at the last planned restart of the server; 0 if unknown. */
-  public long getStartMapVersion() {
-    return startMapVersion;
   }
 
   public long getLastResponseNanos() {
@@ -485,7 +467,6 @@ public final class ServerLink {
   }
 
   private void setPhase(PhaseNotice notice) {
-    startMapVersion = notice.getStartMapVersion();
     WriteRefusal refusal = notice.getWriteRefusal();
     disksFull = refusal == WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
     switch (notice.getPhase()) {

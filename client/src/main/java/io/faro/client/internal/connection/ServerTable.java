@@ -154,10 +154,6 @@ public final class ServerTable {
     return linksById.get(serverId);
   }
 
-  public long countBackloggedLinks() {
-    return linksById.values().stream().filter(ServerLink::hasBacklog).count();
-  }
-
   /**
    * Runs {@code observer} after each probe and each change of availability or of the cluster map.
    */

@@ -1,300 +1,308 @@
 package io.faro.client.internal.read;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.faro.client.BlockBatch;
-import io.faro.client.ClientSettings;
+import io.faro.client.ReadRequest;
+import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.client.internal.connection.HedgePolicy;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
-import io.faro.core.Limits;
-import io.faro.core.ShuffleKey;
-import io.faro.core.runtime.EventLoop;
-import io.faro.transport.Methods;
-import io.faro.transport.proto.CorruptionReport;
-import io.faro.transport.proto.ErrorCode;
-import io.faro.transport.proto.FetchRequest;
+import io.faro.core.Durability;
+import io.faro.core.block.BlockRanges;
 import io.faro.transport.rpc.RpcException;
-import io.netty.buffer.Unpooled;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Deque;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fetches the blocks of a complete {@link BlockTable} in delivery order, a bounded number of
- * batches ahead. A block that fails returns to the {@link BlockLocator}. Confined to the client's
- * loop.
+ * Fetches the located blocks of windows. A slow request is hedged at another holder, and a block
+ * that fails returns to the {@link BlockLocator}. Confined to the client's loop.
  */
 final class BlockFetcher {
   private static final Logger LOG = LoggerFactory.getLogger(BlockFetcher.class);
-  private static final int PREFETCHED_BATCH_COUNT = 4;
 
-  /** The prefetched batches, the one that the caller holds, and the locator's inline blocks. */
-  private static final int BATCHES_PER_BUFFER = PREFETCHED_BATCH_COUNT + 2;
+  /** Receives the events of the requests. */
+  interface Listener {
+    void onFetched(int serverId, int byteCount, int duplicateCount);
 
-  /** How often a fetch is checked. A faster one shows that the client's link is not saturated. */
-  private static final Duration FAILOVER_INTERVAL = Duration.ofSeconds(2);
+    void onSlowServer(int serverId);
 
-  /** A half-open range of {@link #blocks}. */
-  private record Batch(int start, int end) {}
+    /** Called when a server lacks blocks that it has listed, as after the hang of a disk. */
+    void onRequestFailed(long startNanos, Duration detectionTime);
+  }
 
-  /** A request in flight. It is abandoned when its blocks are searched elsewhere. */
-  private static final class Fetch {
-    final ServerLink link;
-    final int[] blocks;
-    final long startNanos;
-    EventLoop.@Nullable Timer failoverTimer;
-    boolean abandoned;
+  /** Blocks of one window that were located on one server, and the requests for them. */
+  private static final class Transfer {
+    final Window window;
+    final BitSet slots = new BitSet();
+    final Set<ServerLink> askedLinks = new HashSet<>();
+    long byteCount;
+    @Nullable RangeFetch original;
+    @Nullable RangeFetch hedge;
 
-    Fetch(ServerLink link, int[] blocks, long startNanos) {
-      this.link = link;
-      this.blocks = blocks;
-      this.startNanos = startNanos;
+    Transfer(Window window) {
+      this.window = window;
+    }
+
+    int getMaxBytes() {
+      return (int) Math.min(byteCount, window.byteCount);
     }
   }
 
   private final ClientContext context;
   private final ServerTable servers;
-  private final ShuffleKey shuffle;
-  private final BlockTable table;
+  private final HedgePolicy hedging;
+  private final ShuffleHandle handle;
+  private final RangeTable table;
   private final BlockLocator locator;
-  private final Runnable onLoaded;
-  private final int[] blocks;
-  private final int maxBatchBytes;
-  private final Deque<Batch> batches = new ArrayDeque<>();
-  private final List<Fetch> fetches = new ArrayList<>();
-  private int batchedCount;
-  private int loadedCount;
-  private boolean mayBeSaturated;
+  private final Listener listener;
+  private final List<Transfer> transfers = new ArrayList<>();
   private boolean closed;
 
   BlockFetcher(
       ServerTable servers,
-      ShuffleKey shuffle,
-      BlockTable table,
+      ReadResources resources,
+      ShuffleHandle handle,
+      RangeTable table,
       BlockLocator locator,
-      Runnable onLoaded) {
+      Listener listener) {
     this.context = servers.getContext();
     this.servers = servers;
-    this.shuffle = shuffle;
+    this.hedging = resources.fetchHedging;
+    this.handle = handle;
     this.table = table;
     this.locator = locator;
-    this.onLoaded = onLoaded;
-    this.blocks = table.listBlocksInOrder();
-    this.maxBatchBytes = computeBatchBytes(context.settings());
-    addBatches();
+    this.listener = listener;
   }
 
-  static int computeBatchBytes(ClientSettings settings) {
-    return (int) Math.min(Limits.MAX_FETCH_BYTES, settings.readBufferBytes() / BATCHES_PER_BUFFER);
+  /** Requests the missing blocks of {@code window} that have a server and no request yet. */
+  void fetchLocatedBlocks(Window window) {
+    Map<Integer, Transfer> transfersByServerId = new LinkedHashMap<>();
+    window.forEachRange(
+        window.missingSlots,
+        (stream, missingStart, missingEnd) ->
+            table.take(
+                stream,
+                missingStart,
+                missingEnd,
+                (start, end, byteCount, serverId) -> {
+                  Transfer transfer =
+                      transfersByServerId.computeIfAbsent(serverId, key -> new Transfer(window));
+                  transfer.slots.set(window.getSlot(stream, start), window.getSlot(stream, end));
+                  transfer.byteCount += byteCount;
+                }));
+    transfersByServerId.forEach(
+        (serverId, transfer) -> {
+          ServerLink link = servers.findLink(serverId);
+          if (link == null) {
+            // The server was removed from the cluster.
+            table.removeServer(serverId);
+            returnToSearch(transfer);
+          } else {
+            startTransfer(transfer, link);
+          }
+        });
   }
 
-  boolean isExhausted() {
-    return batches.isEmpty();
+  /** Returns whether a request for blocks of {@code window} waits at an available server. */
+  boolean isQueued(Window window) {
+    return transfers.stream()
+        .filter(transfer -> transfer.window == window)
+        .map(transfer -> transfer.original != null ? transfer.original : transfer.hedge)
+        .anyMatch(
+            fetch ->
+                fetch != null && context.hasElapsed(fetch.startNanos, WaitBudget.MIN_QUEUE_TIME));
   }
 
-  /** Returns the next batch, or null if it is not fully loaded. */
-  @Nullable BlockBatch pollBatch() {
-    Batch batch = batches.element();
-    while (loadedCount < batch.end() && table.isLoaded(blocks[loadedCount])) {
-      loadedCount++;
+  /** Starts the hedges that are due. Called periodically. */
+  void hedgeSlowRequests() {
+    if (handle.getDurability() != Durability.REPLICATED) {
+      return;
     }
-    if (loadedCount < batch.end()) {
-      return null;
+    for (Transfer transfer : transfers) {
+      RangeFetch original = transfer.original;
+      long ageNanos = original == null ? 0 : context.getNanos() - original.startNanos;
+      if (original == null || transfer.hedge != null || !hedging.isOverdue(ageNanos)) {
+        continue;
+      }
+      listener.onSlowServer(original.link.getServerId());
+      ServerLink link = findOtherHolder(transfer, original.link);
+      if (link != null && hedging.tryStartHedge(transfer.getMaxBytes(), ageNanos)) {
+        transfer.hedge = startFetch(transfer, link, false);
+      }
     }
-    LoadedBatch loaded = new LoadedBatch(batch.end() - batch.start());
-    for (int index = batch.start(); index < batch.end(); index++) {
-      table.deliver(blocks[index], loaded);
-    }
-    batches.remove();
-    addBatches();
-    return loaded;
-  }
-
-  /** Returns the stream of the block that the read needs next. */
-  int getPendingStream() {
-    return table.getStream(blocks[Math.min(loadedCount, blocks.length - 1)]);
-  }
-
-  /** Fetches the prefetched batches' blocks that have a new location. */
-  void fetchRelocatedBlocks() {
-    batches.forEach(this::fetchLocatedBlocks);
-  }
-
-  /**
-   * Returns whether a fetch waits at a {@linkplain ServerLink#isProgressing progressing} server.
-   */
-  boolean isProgressing() {
-    return fetches.stream().anyMatch(fetch -> fetch.link.isProgressing());
   }
 
   void close() {
     closed = true;
+    List.copyOf(transfers).forEach(this::endTransfer);
   }
 
-  private void addBatches() {
-    while (batches.size() < PREFETCHED_BATCH_COUNT && batchedCount < blocks.length) {
-      int start = batchedCount;
-      long byteCount = table.getBlockLength(blocks[batchedCount++]);
-      while (batchedCount < blocks.length
-          && batchedCount - start < Limits.MAX_FETCH_BLOCKS
-          && byteCount + table.getBlockLength(blocks[batchedCount]) <= maxBatchBytes) {
-        byteCount += table.getBlockLength(blocks[batchedCount++]);
-      }
-      batches.add(new Batch(start, batchedCount));
-      fetchLocatedBlocks(batches.getLast());
-    }
-  }
-
-  private void fetchLocatedBlocks(Batch batch) {
-    Map<Integer, IntArrayList> blocksByServerId = new LinkedHashMap<>();
-    for (int index = batch.start(); index < batch.end(); index++) {
-      int block = blocks[index];
-      if (table.tryStartFetch(block)) {
-        blocksByServerId
-            .computeIfAbsent(table.getServerId(block), serverId -> new IntArrayList())
-            .add(block);
-      }
-    }
-    blocksByServerId.forEach(
-        (serverId, serverBlocks) -> fetchBlocks(serverId, serverBlocks.toIntArray()));
-  }
-
-  private void fetchBlocks(int serverId, int[] requestedBlocks) {
-    ServerLink link = servers.findLink(serverId);
-    if (link == null) {
-      RpcException failure =
-          new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "it was removed from the cluster");
-      context.loop().execute(() -> onFailed(serverId, requestedBlocks, failure));
-      return;
-    }
-    FetchRequest request =
-        FetchRequest.newBuilder()
-            .setApplicationId(shuffle.applicationId())
-            .setShuffleId(shuffle.shuffleId())
-            .setBlockIndex(encodeEntries(requestedBlocks))
-            .setFailOnStall(locator.shouldFailOnStall(serverId))
-            .setAcceptsProgress(true)
-            .build();
-    Fetch fetch = new Fetch(link, requestedBlocks, context.getNanos());
-    fetches.add(fetch);
-    if (locator.isReplicated() && !mayBeSaturated) {
-      fetch.failoverTimer =
-          context.loop().scheduleRepeating(FAILOVER_INTERVAL, () -> failOverIfSlow(fetch));
-    }
-    link.call(
-        Methods.FETCH,
-        request,
-        Unpooled.EMPTY_BUFFER,
-        reply -> new ReceivedBlocks(shuffle, reply.payload()),
-        payload -> {
-          removeFetch(fetch);
-          onFetched(fetch, payload);
-        },
-        failure -> {
-          removeFetch(fetch);
-          abandonFetch(fetch, failure);
-        });
-  }
-
-  private void removeFetch(Fetch fetch) {
-    fetches.remove(fetch);
-    if (fetch.failoverTimer != null) {
-      fetch.failoverTimer.cancel();
-    }
-  }
-
-  /**
-   * A request does not time out while its server progresses. The other replica is tried at once if
-   * only this connection has a backlog, and otherwise after the request timeout. Later fetches stay
-   * if they are slow too, since the client's link or the whole fleet may be the cause.
-   */
-  private void failOverIfSlow(Fetch fetch) {
-    ServerLink link = fetch.link;
-    if (fetch.abandoned || !link.isProgressing()) {
-      return;
-    }
-    if ((link.hasBacklog() && servers.countBackloggedLinks() == 1)
-        || (context.hasElapsed(fetch.startNanos, context.settings().requestTimeout())
-            && !locator.hasOtherSlowReplica(fetch.blocks[0], link))) {
-      mayBeSaturated = true;
-      abandonFetch(fetch, new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, "it answers slowly"));
-    }
-  }
-
-  private void abandonFetch(Fetch fetch, RpcException failure) {
-    if (!fetch.abandoned) {
-      fetch.abandoned = true;
-      fetch.link.recordSlowRead();
-      onFailed(fetch.link.getServerId(), fetch.blocks, failure);
-    }
-  }
-
-  private void onFetched(Fetch fetch, ReceivedBlocks payload) {
+  private void startTransfer(Transfer transfer, ServerLink link) {
     if (closed) {
-      payload.buffer.release();
       return;
     }
-    mayBeSaturated &= context.hasElapsed(fetch.startNanos, FAILOVER_INTERVAL);
-    table.addBlocks(payload);
-    ServerLink link = fetch.link;
-    // The blocks of an abandoned fetch may be in another one.
-    int[] absentBlocks =
-        fetch.abandoned
-            ? new int[0]
-            : Arrays.stream(fetch.blocks).filter(table::isFetching).toArray();
-    if (payload.corrupt && absentBlocks.length > 1) {
-      // A corrupt length hides the valid blocks after it. Bisection isolates the corrupt ones.
-      int middle = absentBlocks.length / 2;
-      fetchBlocks(link.getServerId(), Arrays.copyOfRange(absentBlocks, 0, middle));
-      fetchBlocks(
-          link.getServerId(), Arrays.copyOfRange(absentBlocks, middle, absentBlocks.length));
-    } else if (absentBlocks.length > 0) {
-      if (payload.corrupt) {
-        reportCorruption(link, absentBlocks);
+    transfers.add(transfer);
+    transfer.original = startFetch(transfer, link, locator.hasOnlyCachedBlocks(link.getServerId()));
+  }
+
+  private RangeFetch startFetch(Transfer transfer, ServerLink link, boolean expectsCached) {
+    transfer.askedLinks.add(link);
+    RangeFetch fetch = newFetch(transfer, link);
+    fetch.start(
+        table.getRequest(),
+        expectsCached,
+        payload -> onFetched(transfer, fetch, payload),
+        failure -> onFailed(transfer, fetch, failure));
+    return fetch;
+  }
+
+  private RangeFetch newFetch(Transfer transfer, ServerLink link) {
+    ReadRequest request = table.getRequest();
+    BlockRanges ranges = new BlockRanges();
+    transfer.window.forEachRange(
+        transfer.slots,
+        (stream, start, end) ->
+            ranges.add(
+                request.getAttemptId(stream),
+                request.getPartition(stream),
+                start,
+                end - start,
+                false,
+                0));
+    return new RangeFetch(
+        link,
+        handle.getKey(),
+        ranges,
+        transfer.getMaxBytes(),
+        locator.shouldFailOnStall(link.getServerId()),
+        context.getNanos());
+  }
+
+  /** Returns a server that shares a list of the transfer's first stream with {@code slowLink}. */
+  private @Nullable ServerLink findOtherHolder(Transfer transfer, ServerLink slowLink) {
+    int[] streams = {transfer.window.getStream(transfer.slots.nextSetBit(0))};
+    for (SearchTarget target : SearchTarget.listTargets(handle, table.getRequest(), streams)) {
+      List<ServerLink> holders = target.listHolders(servers);
+      for (ServerLink link : holders.contains(slowLink) ? holders : List.<ServerLink>of()) {
+        if (!link.isReadable()) {
+          link.probeIfDue();
+        } else if (!transfer.askedLinks.contains(link)) {
+          return link;
+        }
       }
-      Arrays.stream(absentBlocks).forEach(block -> table.rejectLocation(block, payload.corrupt));
+    }
+    return null;
+  }
+
+  private void onFetched(Transfer transfer, RangeFetch fetch, ReceivedBlocks payload) {
+    int addedCount = transfer.window.addBlocks(payload);
+    payload.release();
+    transfer.slots.and(transfer.window.missingSlots);
+    hedging.recordResponse(payload.getByteCount(), context.getNanos() - fetch.startNanos);
+    RangeFetch original = transfer.original;
+    removeFetch(transfer, fetch);
+    if (transfer.slots.isEmpty()) {
+      endTransfer(transfer);
+      if (original != null && original != fetch) {
+        leaveSlowServer(original.link);
+      }
+    } else if (fetch == original) {
+      endTransfer(transfer);
+      onBlocksAbsent(transfer, fetch, payload.corrupt);
+    } else if (original == null) {
+      returnToSearch(transfer);
+    } else if (addedCount > 0) {
+      // The server may also hold the blocks of the next group.
+      transfer.askedLinks.remove(fetch.link);
+    }
+    listener.onFetched(
+        fetch.link.getServerId(), payload.getByteCount(), payload.getBlockCount() - addedCount);
+  }
+
+  /** A server that is slow to send from its memory has a slow link or process. */
+  private void leaveSlowServer(ServerLink link) {
+    if (locator.hasOnlyCachedBlocks(link.getServerId())) {
+      link.recordSlowRead();
+      table.removeServer(link.getServerId());
       locator.startPass();
     }
-    onLoaded.run();
   }
 
-  private void onFailed(int serverId, int[] requestedBlocks, RpcException failure) {
-    if (!closed) {
-      table.dropLocations(serverId, requestedBlocks);
-      locator.recordFailure(serverId, failure);
+  private void onBlocksAbsent(Transfer transfer, RangeFetch fetch, boolean corrupt) {
+    int serverId = fetch.link.getServerId();
+    int absentCount = transfer.slots.cardinality();
+    if (corrupt && absentCount > 1) {
+      // A corrupt length hides the valid blocks after it. Bisection isolates the corrupt ones.
+      Transfer firstHalf = new Transfer(transfer.window);
+      firstHalf.byteCount = transfer.byteCount;
+      transfer.slots.stream().limit(absentCount / 2).forEach(firstHalf.slots::set);
+      transfer.slots.andNot(firstHalf.slots);
+      startTransfer(firstHalf, fetch.link);
+      startTransfer(transfer, fetch.link);
+      return;
+    }
+    if (corrupt) {
+      LOG.warn(
+          "A block of {} from {} failed its checksum; reading another copy", handle, fetch.link);
+      context.metrics().add(ClientMetrics.Counter.CORRUPT_BLOCKS, 1);
+      newFetch(transfer, fetch.link).reportCorruption();
+    }
+    listener.onRequestFailed(fetch.startNanos, WaitBudget.HANG_DETECTION_TIME);
+    transfer.window.forEachRange(
+        transfer.slots,
+        (stream, start, end) ->
+            locator.getRejections().reject(serverId, stream, start, end, corrupt));
+    locator.startPass();
+  }
+
+  private void onFailed(Transfer transfer, RangeFetch fetch, RpcException failure) {
+    boolean isOriginal = fetch == transfer.original;
+    removeFetch(transfer, fetch);
+    if (isOriginal) {
+      table.removeServer(fetch.link.getServerId());
+      locator.recordFailure(fetch.link, fetch.startNanos, failure);
+    }
+    if (transfer.original == null && transfer.hedge == null) {
+      returnToSearch(transfer);
+    } else if (isOriginal) {
       locator.startPass();
     }
   }
 
-  private void reportCorruption(ServerLink link, int[] corruptBlocks) {
-    LOG.warn("A block of {} from {} failed its checksum; reading another copy", shuffle, link);
-    context.metrics().add(ClientMetrics.Counter.CORRUPT_BLOCKS, corruptBlocks.length);
-    CorruptionReport report =
-        CorruptionReport.newBuilder()
-            .setApplicationId(shuffle.applicationId())
-            .setShuffleId(shuffle.shuffleId())
-            .setBlockIndex(encodeEntries(corruptBlocks))
-            .build();
-    link.call(
-        Methods.REPORT_CORRUPTION,
-        report,
-        response -> {},
-        failure ->
-            LOG.warn("Cannot report the corrupt block to {}: {}", link, failure.getMessage()));
+  /** A hedge that ends before its original has duplicated nothing. */
+  private void removeFetch(Transfer transfer, RangeFetch fetch) {
+    if (fetch == transfer.hedge) {
+      transfer.hedge = null;
+      hedging.recordWin(transfer.getMaxBytes());
+    } else {
+      transfer.original = null;
+    }
   }
 
-  private ByteString encodeEntries(int[] selectedBlocks) {
-    return UnsafeByteOperations.unsafeWrap(table.toIndex(selectedBlocks).encode());
+  private void returnToSearch(Transfer transfer) {
+    endTransfer(transfer);
+    transfer.window.forEachRange(transfer.slots, table::remove);
+    locator.startPass();
+  }
+
+  private void endTransfer(Transfer transfer) {
+    transfers.remove(transfer);
+    if (transfer.original != null) {
+      transfer.original.cancel();
+      transfer.original = null;
+    }
+    if (transfer.hedge != null) {
+      transfer.hedge.cancel();
+      transfer.hedge = null;
+    }
   }
 }

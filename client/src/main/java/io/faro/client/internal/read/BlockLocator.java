@@ -1,32 +1,24 @@
 package io.faro.client.internal.read;
 
 import io.faro.client.FaroException;
-import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
-import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.HedgePolicy;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Durability;
-import io.faro.core.Hashing;
-import io.faro.core.block.BlockIndex;
+import io.faro.core.block.BlockRanges;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
-import io.faro.transport.Methods;
 import io.faro.transport.proto.ErrorCode;
-import io.faro.transport.proto.LocateRequest;
-import io.faro.transport.proto.LocateResponse;
-import io.faro.transport.rpc.Reply;
 import io.faro.transport.rpc.RpcException;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Searches the servers until a {@link BlockTable} is complete. Confined to the client's loop.
+ * Searches the servers until a {@link RangeTable} is complete. Confined to the client's loop.
  *
  * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it keeps asking the
  * candidates to which repair copies, and adds another every ten seconds. Once all hinted ones have
@@ -34,45 +26,51 @@ import org.jspecify.annotations.Nullable;
  * and a second pass over the available ones, because repair can copy a block to a server that has
  * already answered. A change of membership starts over.
  */
-final class BlockLocator {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+final class BlockLocator implements LocateCall.Listener {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+
   private static final Duration WIDENING_INTERVAL = Duration.ofSeconds(10);
 
-  /** A waiting search repeats its questions after this time plus a quarter of its age. */
+  /** A waiting search repeats its queries after this time plus a quarter of its age. */
   private static final Duration MIN_REPEAT_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration MAX_REPEAT_INTERVAL = Duration.ofSeconds(4);
-  private static final int MAX_INLINE_BYTES = 1 << 20;
   private static final int PASSES_BEFORE_LOSS = 2;
 
   /** Receives the events of a search. */
   interface Listener {
-    /** Called after each page of locations. */
-    void onLocated();
+    /** Called after each page of locations, with the bytes of its ranges and blocks. */
+    void onLocated(int serverId, int byteCount);
 
-    /** Called whenever the search is delayed by a server that failed or does not answer. */
+    /** Called whenever the search is delayed by a server that failed or is down. */
     void onDelayed();
+
+    /** Called for a server that the search waits for or passes over. */
+    default void onSlowServer(int serverId) {}
+
+    /** Called before {@link #onDelayed} for a request that was sent at {@code startNanos}. */
+    default void onRequestFailed(long startNanos, Duration detectionTime) {}
 
     void onLost();
 
     void onFailed(FaroException failure);
   }
 
-  private record Page(
-      BlockIndex entries, long nextCursor, boolean incomplete, ReceivedBlocks inlineBlocks) {}
-
   private final ClientContext context;
   private final ServerTable servers;
   private final ShuffleHandle handle;
-  private final BlockTable table;
+  private final RangeTable table;
+  private final RejectedLocations rejections;
+  private final InlineBlocks inlineBlocks;
+  private final HedgePolicy hedging;
   private final Listener listener;
   private final Runnable serverObserver = this::advanceSearch;
   private final SearchHistory history;
+  private final boolean replicated;
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
   private ClusterMap passClusterMap;
   private String lastProblem = "no server has answered";
-  private int inlineBudgetBytes;
   private int failedPassCount;
   private int extraDepth;
   private long searchStartNanos;
@@ -82,22 +80,23 @@ final class BlockLocator {
   private boolean delayed;
   private boolean closed;
 
-  /**
-   * Creates a search whose responses carry at most {@code inlineBudgetBytes} of blocks in total.
-   */
   BlockLocator(
       ServerTable servers,
+      ReadResources resources,
       ShuffleHandle handle,
-      BlockTable table,
-      int inlineBudgetBytes,
+      RangeTable table,
+      InlineBlocks inlineBlocks,
       Listener listener) {
     this.context = servers.getContext();
     this.servers = servers;
     this.handle = handle;
     this.table = table;
-    this.inlineBudgetBytes = inlineBudgetBytes;
+    this.rejections = new RejectedLocations(table);
+    this.inlineBlocks = inlineBlocks;
+    this.hedging = resources.locateHedging;
     this.listener = listener;
     this.history = new SearchHistory(context);
+    this.replicated = handle.getDurability() == Durability.REPLICATED;
     this.passClusterMap = servers.getClusterMap();
   }
 
@@ -121,13 +120,14 @@ final class BlockLocator {
   /** Stops waiting for the hinted candidates before asking the others. */
   void searchAllServers() {
     searchesAllServers = true;
-    advanceSearch();
   }
 
-  /** Records that a request to {@code serverId} failed, so that other servers are asked first. */
-  void recordFailure(int serverId, RpcException failure) {
-    lastProblem = "server " + serverId + ": " + failure.getMessage();
-    history.recordFailure(serverId);
+  /** Records that a request to {@code link} failed, so that other servers are asked first. */
+  void recordFailure(ServerLink link, long startNanos, RpcException failure) {
+    lastProblem = link + ": " + failure.getMessage();
+    listener.onSlowServer(link.getServerId());
+    listener.onRequestFailed(startNanos, WaitBudget.getDetectionTime(failure));
+    history.recordFailure(link.getServerId());
     if (ServerLink.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));
     } else {
@@ -135,13 +135,17 @@ final class BlockLocator {
     }
   }
 
-  /** Returns the {@code fail_on_stall} field of a request to {@code serverId}. */
-  boolean shouldFailOnStall(int serverId) {
-    return isReplicated() && history.canFailOver(serverId);
+  RejectedLocations getRejections() {
+    return rejections;
   }
 
-  boolean isReplicated() {
-    return handle.getPlacement(0).durability() == Durability.REPLICATED;
+  /** A server is asked again only if the other replicas could not replace it. */
+  boolean shouldFailOnStall(int serverId) {
+    return replicated && !history.hasFailed(serverId);
+  }
+
+  boolean hasOnlyCachedBlocks(int serverId) {
+    return history.hasOnlyCachedBlocks(serverId);
   }
 
   /** Records that the read has delivered blocks, so that a later loss needs its own passes. */
@@ -151,28 +155,18 @@ final class BlockLocator {
     }
   }
 
-  /** Returns whether the search in progress has met a server that failed or does not answer. */
+  /** Returns whether the search in progress has met a server that failed or is down. */
   boolean isDelayed() {
     return delayed;
   }
 
-  /**
-   * Returns whether a request waits at a {@linkplain ServerLink#isProgressing progressing} server.
-   */
-  boolean isProgressing() {
-    return history.hasProgressingRequest();
-  }
-
-  /** Returns whether a second primary of the block's group is as slow as {@code link}. */
-  boolean hasOtherSlowReplica(int block, ServerLink link) {
-    int partition = table.getRequest().getPartition(table.getStream(block));
-    CandidateList candidates =
-        servers.getCandidates(
-            handle.findPlacement(
-                partition, table.getRequest().getLocationHint(table.getStream(block))));
-    return IntStream.range(0, candidates.getPrimaryCount())
-        .mapToObj(candidates::getLink)
-        .anyMatch(other -> other != link && other.isProgressing());
+  /** Returns whether the search waits in the queue of a server to which the blocks were written. */
+  boolean isQueuedAtHolder() {
+    return history.getPendingCalls().stream()
+        .anyMatch(
+            call ->
+                call.query.asksHolder
+                    && context.hasElapsed(call.startNanos, WaitBudget.MIN_QUEUE_TIME));
   }
 
   String getLastProblem() {
@@ -184,6 +178,36 @@ final class BlockLocator {
     stopSearch();
   }
 
+  @Override
+  public void onPage(LocateCall call, BlockRanges ranges, ReceivedBlocks blocks, boolean finished) {
+    int byteCount = blocks.getByteCount() + ranges.size() * BlockRanges.RANGE_BYTES;
+    inlineBlocks.add(blocks);
+    rejections.addAcceptedRanges(call.link.getServerId(), ranges);
+    targets = null;
+    if (finished || table.isComplete()) {
+      removeCall(call);
+      call.cancel();
+      hedging.recordResponse(byteCount, context.getNanos() - call.startNanos);
+    }
+    if (table.isComplete()) {
+      markOvertakenServers(call);
+    } else if (finished) {
+      history.recordResponse(call);
+      if (call.incomplete && !call.uncached) {
+        recordUnavailableDisk(call);
+      }
+    }
+    advanceSearch();
+    listener.onLocated(call.link.getServerId(), byteCount);
+  }
+
+  @Override
+  public void onFailure(LocateCall call, RpcException failure) {
+    removeCall(call);
+    recordFailure(call.link, call.startNanos, failure);
+    advanceSearch();
+  }
+
   private void advanceSearch() {
     if (tickTimer == null || endingPass) {
       return;
@@ -192,41 +216,43 @@ final class BlockLocator {
       stopSearch();
       return;
     }
-    if (history.awaitsResponse()) {
-      return;
+    if (history.getPendingCalls().stream().allMatch(this::isOverdue)) {
+      boolean widened;
+      do {
+        widened = !runRound();
+      } while (widened);
     }
-    boolean widened;
-    do {
-      widened = !runRound();
-    } while (widened);
+  }
+
+  /** A server that is no holder rarely has the blocks, so its queue does not hold up the search. */
+  private boolean isOverdue(LocateCall call) {
+    return call.query.asksHolder
+        ? hedging.isOverdue(context.getNanos() - call.startNanos)
+        : context.hasElapsed(call.startNanos, WaitBudget.MIN_QUEUE_TIME);
   }
 
   /** Sends requests, waits or ends the pass. Returns false if it only extended the search. */
   private boolean runRound() {
     if (targets == null) {
-      targets = SearchTarget.listTargets(handle, table);
+      targets = SearchTarget.listTargets(handle, table.getRequest(), table.listIncompleteStreams());
     }
-    ReadRequest request = table.getRequest();
-    boolean swapFirstTwo =
-        (Hashing.combine(request.getPartition(0), request.getAttemptId(0)) & 1) == 1;
-    SearchRound round = new SearchRound(servers, history, handle);
-    targets.forEach(target -> round.addTarget(target, extraDepth, swapFirstTwo));
-    if (!round.requests.isEmpty()) {
-      int inlineBytes =
-          Math.min(MAX_INLINE_BYTES, Math.max(0, inlineBudgetBytes) / round.requests.size());
-      round.requests.forEach((link, linkTargets) -> sendRequest(link, linkTargets, inlineBytes));
+    SearchRound round = new SearchRound(servers, history, replicated && !searchesAllServers);
+    targets.forEach(target -> round.addTarget(target, extraDepth));
+    if (round.unavailableServer != null) {
+      listener.onSlowServer(round.unavailableServer.getServerId());
+    }
+    if (!round.getQueries().isEmpty()) {
+      startCalls(round);
       return true;
     }
-    if (round.connecting) {
-      return true;
-    }
-    if (round.holderUnavailable && !round.holderDown && !delayed) {
-      // Every holder is up and has a pending request. More requests would only add to the load.
+    if (round.connecting || (round.holderUnavailable && !round.holderDown && !delayed)) {
+      // If every holder is up and has a pending request, more requests would only add to the load.
       return true;
     }
     servers.refreshClusterMap();
     int depthLimit = servers.getClusterMap().getMembers().size();
-    if ((round.holderUnavailable || table.hasCorruptLocations()) && !searchesAllServers) {
+    boolean hasCorruptBlock = rejections.hasMissingCorruptBlock();
+    if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers) {
       long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
       depthLimit = (int) Math.min(depthLimit, SearchRound.REPAIR_DEPTH + intervalCount);
     }
@@ -236,7 +262,7 @@ final class BlockLocator {
     }
     boolean mapComplete =
         servers.getClusterMap().listsEveryHolderSince(handle.getClusterMapVersion());
-    if (round.unavailableServer == null && !table.hasCorruptLocations() && mapComplete) {
+    if (round.unavailableServer == null && !hasCorruptBlock && mapComplete) {
       endPass();
       return true;
     }
@@ -254,10 +280,57 @@ final class BlockLocator {
       lastProblem = round.unavailableServer.describeProblem();
     }
     markDelayed();
-    return !repeatIfDue();
+    return !repeatIfDue(hasCorruptBlock);
   }
 
-  private boolean repeatIfDue() {
+  /** While a holder has a request, every other one is a hedge. */
+  private void startCalls(SearchRound round) {
+    long nowNanos = context.getNanos();
+    LocateCall original =
+        history.getPendingCalls().stream()
+            .filter(call -> call.query.asksHolder)
+            .findFirst()
+            .orElse(null);
+    int inlineBytes = inlineBlocks.computeShareBytes(round.getQueries().size());
+    for (SearchRound.Query query : round.getQueries()) {
+      LocateCall call =
+          new LocateCall(
+              handle.getKey(), table, inlineBlocks, query, history.getEpoch(), nowNanos, this);
+      if (original != null) {
+        if (!hedging.tryStartHedge(inlineBytes, nowNanos - original.startNanos)) {
+          return;
+        }
+        call.hedgeBytes = inlineBytes;
+      }
+      int serverId = query.link.getServerId();
+      if (!query.memoryOnly) {
+        history.recordDiskQuery(serverId);
+      }
+      history.getPendingCalls().add(call);
+      call.start(inlineBytes, shouldFailOnStall(serverId));
+    }
+  }
+
+  /** A hedge that ends before the search does has duplicated nothing. */
+  private void removeCall(LocateCall call) {
+    history.getPendingCalls().remove(call);
+    if (call.hedgeBytes >= 0) {
+      hedging.recordWin(call.hedgeBytes);
+    }
+  }
+
+  /**
+   * A server that is slow to read its memory has a slow link or process, which later reads avoid.
+   */
+  private void markOvertakenServers(LocateCall winner) {
+    for (LocateCall call : history.getPendingCalls()) {
+      if (call.query.memoryOnly && call.startNanos < winner.startNanos && isOverdue(call)) {
+        call.link.recordSlowRead();
+      }
+    }
+  }
+
+  private boolean repeatIfDue(boolean hasCorruptBlock) {
     long nowNanos = context.getNanos();
     long intervalNanos =
         Math.min(
@@ -267,8 +340,8 @@ final class BlockLocator {
       return false;
     }
     lastRepeatNanos = nowNanos;
-    if (table.hasCorruptLocations()) {
-      table.clearCorruptLocations();
+    if (hasCorruptBlock) {
+      rejections.clearCorruptBlocks();
       history.invalidateResponses();
     } else {
       history.expireNearResponses();
@@ -276,99 +349,14 @@ final class BlockLocator {
     return true;
   }
 
-  private void sendRequest(ServerLink link, List<SearchTarget> linkTargets, int inlineBytes) {
-    // The located blocks of a partly located stream would be transferred again.
-    boolean partlyLocated =
-        linkTargets.stream()
-            .anyMatch(target -> target.streams.intStream().anyMatch(table::hasLocatedBlocks));
-    LocateRequest request =
-        SearchTarget.newLocateRequest(handle.getKey(), table.getRequest(), linkTargets)
-            .setMaxInlineBytes(partlyLocated ? 0 : inlineBytes)
-            .setFailOnStall(shouldFailOnStall(link.getServerId()))
-            .setAcceptsProgress(true)
-            .build();
-    requestPage(link, linkTargets, request, history.getEpoch());
-  }
-
-  private void requestPage(
-      ServerLink link, List<SearchTarget> linkTargets, LocateRequest request, int requestEpoch) {
-    history.startRequest(link);
-    inlineBudgetBytes -= request.getMaxInlineBytes();
-    link.call(
-        Methods.LOCATE,
-        request,
-        Unpooled.EMPTY_BUFFER,
-        reply -> decodePage(request, reply),
-        page -> onPage(link, linkTargets, request, requestEpoch, page),
-        failure -> {
-          history.finishRequest(link);
-          if (tickTimer != null) {
-            recordFailure(link.getServerId(), failure);
-            advanceSearch();
-          }
-        });
-  }
-
-  private Page decodePage(LocateRequest request, Reply<LocateResponse> reply) {
-    LocateResponse response = reply.response();
-    if ((response.getNextCursor() != 0 && response.getNextCursor() <= request.getCursor())
-        || response.getBlockIndex().size() % BlockIndex.ENTRY_BYTES != 0) {
-      reply.payload().release();
-      throw new RpcException(
-          ErrorCode.ERROR_CODE_INTERNAL,
-          "malformed locate response to cursor " + request.getCursor());
-    }
-    return new Page(
-        BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()),
-        response.getNextCursor(),
-        response.getIncomplete(),
-        new ReceivedBlocks(handle.getKey(), reply.payload()));
-  }
-
-  private void onPage(
-      ServerLink link,
-      List<SearchTarget> linkTargets,
-      LocateRequest request,
-      int requestEpoch,
-      Page page) {
-    history.finishRequest(link);
-    if (tickTimer == null) {
-      page.inlineBlocks().buffer.release();
-      return;
-    }
-    int unusedInlineBytes =
-        Math.max(0, request.getMaxInlineBytes() - page.inlineBlocks().view.limit());
-    inlineBudgetBytes += unusedInlineBytes;
-    table.addBlocks(page.inlineBlocks());
-    table.addLocations(link.getServerId(), page.entries());
-    targets = null;
-    int answerEpoch = page.incomplete() ? SearchHistory.NO_EPOCH : requestEpoch;
-    if (page.inlineBlocks().corrupt && request.getMaxInlineBytes() > 0) {
-      // Only index entries tell which blocks are corrupt.
-      requestPage(link, linkTargets, request.toBuilder().setMaxInlineBytes(0).build(), answerEpoch);
-    } else if (page.nextCursor() != 0 && !table.isComplete()) {
-      LocateRequest next =
-          request.toBuilder()
-              .setCursor(page.nextCursor())
-              .setMaxInlineBytes(unusedInlineBytes)
-              .build();
-      requestPage(link, linkTargets, next, answerEpoch);
-    } else if (page.nextCursor() == 0) {
-      linkTargets.forEach(target -> history.recordResponse(target, link, answerEpoch));
-      if (answerEpoch == SearchHistory.NO_EPOCH && !table.isComplete()) {
-        recordUnavailableDisk(link);
-      }
-    }
-    advanceSearch();
-    listener.onLocated();
-  }
-
   /** The blocks that a fetch has omitted may return with the disk, at the same locations. */
-  private void recordUnavailableDisk(ServerLink link) {
+  private void recordUnavailableDisk(LocateCall call) {
     failedPassCount = 0;
-    table.clearOmittedLocations();
+    rejections.clearOmittedBlocks();
+    listener.onRequestFailed(call.startNanos, WaitBudget.HANG_DETECTION_TIME);
     recordFailure(
-        link.getServerId(),
+        call.link,
+        call.startNanos,
         new RpcException(
             ErrorCode.ERROR_CODE_UNAVAILABLE, "it has a failed, hung or missing disk"));
   }
@@ -391,7 +379,7 @@ final class BlockLocator {
           } else if (++failedPassCount >= PASSES_BEFORE_LOSS) {
             listener.onLost();
           } else {
-            table.clearOmittedLocations();
+            rejections.clearOmittedBlocks();
             history.expireAllResponses();
             advanceSearch();
           }
@@ -413,8 +401,11 @@ final class BlockLocator {
       tickTimer = null;
       servers.removeObserver(serverObserver);
     }
+    history.getPendingCalls().forEach(LocateCall::cancel);
+    history.getPendingCalls().clear();
+    inlineBlocks.stop();
+    targets = null;
     extraDepth = 0;
-    inlineBudgetBytes = 0;
     delayed = false;
   }
 }

@@ -3,46 +3,57 @@ package io.faro.client.internal.read;
 import io.faro.client.BlockBatch;
 import io.faro.core.block.BlockFormat;
 import io.netty.buffer.ByteBuf;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Verified blocks in delivery order, in the buffers in which they were received. */
 final class LoadedBatch implements BlockBatch {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocate(0);
 
+  private final ReadResources resources;
+  private final int reservedBytes;
   private final List<ByteBuf> buffers = new ArrayList<>();
   private final List<ByteBuffer> views = new ArrayList<>();
+  private final AtomicBoolean closed = new AtomicBoolean();
 
   /** For each block, its buffer's index in the high half and its offset in the low half. */
-  private final LongArrayList positions;
+  private final long[] positions;
 
   private int nextIndex;
   private ByteBuffer view = NO_BYTES;
   private int offset;
 
-  LoadedBatch(int blockCount) {
-    this.positions = new LongArrayList(blockCount);
+  /** Creates a batch that holds {@code reservedBytes} of the client's read memory until closed. */
+  LoadedBatch(ReadResources resources, int blockCount, int reservedBytes) {
+    this.resources = resources;
+    this.reservedBytes = reservedBytes;
+    this.positions = new long[blockCount];
+    resources.reserveMemory(reservedBytes);
   }
 
-  void addBlock(ReceivedBlocks source, int blockOffset) {
-    if (source.retainingBatch != this) {
-      source.retainingBatch = this;
-      source.indexInBatch = buffers.size();
-      buffers.add(source.buffer.retain());
-      views.add(source.view.duplicate());
-    }
-    positions.add((long) source.indexInBatch << Integer.SIZE | blockOffset);
+  /** Retains {@code source}, and returns its index for {@link #setBlock}. */
+  int addBuffer(ReceivedBlocks source) {
+    views.add(source.view.duplicate());
+    buffers.add(source.buffer.retain());
+    return buffers.size() - 1;
+  }
+
+  void setBlock(int index, int bufferIndex, int blockOffset) {
+    positions[index] = (long) bufferIndex << Integer.SIZE | blockOffset;
   }
 
   @Override
   public boolean nextBlock() {
-    if (nextIndex >= positions.size()) {
+    if (closed.get()) {
+      throw new IllegalStateException("the batch is closed");
+    }
+    if (nextIndex >= positions.length) {
       view = NO_BYTES;
       return false;
     }
-    long position = positions.getLong(nextIndex++);
+    long position = positions[nextIndex++];
     view = views.get((int) (position >> Integer.SIZE)).clear();
     offset = (int) position;
     return true;
@@ -76,9 +87,10 @@ final class LoadedBatch implements BlockBatch {
 
   @Override
   public void close() {
-    positions.clear();
-    view = NO_BYTES;
-    buffers.forEach(ByteBuf::release);
-    buffers.clear();
+    if (closed.compareAndSet(false, true)) {
+      view = NO_BYTES;
+      buffers.forEach(ByteBuf::release);
+      resources.releaseMemory(reservedBytes);
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.faro.client.FaroException;
 import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.ServerTable;
+import io.faro.core.Limits;
 import io.faro.core.runtime.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,19 +15,25 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   private final ServerTable servers;
   private final ShuffleHandle handle;
   private final Duration timeout;
-  private final BlockTable table;
+  private final RangeTable table;
   private final BlockLocator locator;
   private final CompletableFuture<long[]> result = new CompletableFuture<>();
   private EventLoop.@Nullable Timer timer;
 
   /** Creates a search that waits at most {@code timeout} for unavailable servers. */
   public MissingAttemptSearch(
-      ServerTable servers, ShuffleHandle handle, ReadRequest request, Duration timeout) {
+      ServerTable servers,
+      ReadResources resources,
+      ShuffleHandle handle,
+      ReadRequest request,
+      Duration timeout) {
     this.servers = servers;
     this.handle = handle;
     this.timeout = timeout;
-    this.table = new BlockTable(request);
-    this.locator = new BlockLocator(servers, handle, table, 0, this);
+    this.table = new RangeTable(request, Limits.MAX_FETCH_BYTES);
+    this.locator =
+        new BlockLocator(
+            servers, resources, handle, table, new InlineBlocks(resources, table, 0), this);
   }
 
   public CompletableFuture<long[]> getResult() {
@@ -42,35 +49,42 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
               servers.updateClusterMap(handle);
               locator.searchAllServers();
               locator.startPass();
-              onLocated();
+              completeIfLocated();
             });
   }
 
   @Override
-  public void onLocated() {
-    if (table.isComplete()) {
-      onLost();
-    }
+  public void onLocated(int serverId, int byteCount) {
+    completeIfLocated();
   }
 
   @Override
   public void onDelayed() {
     if (timer == null && !result.isDone()) {
-      timer = servers.getContext().loop().schedule(timeout, this::onLost);
+      timer = servers.getContext().loop().schedule(timeout, this::completeSearch);
     }
   }
 
   @Override
   public void onLost() {
-    stopSearch();
-    result.complete(
-        PrefetchingReader.listAttemptIds(table.getRequest(), table.listIncompleteStreams()));
+    completeSearch();
   }
 
   @Override
   public void onFailed(FaroException failure) {
     stopSearch();
     result.completeExceptionally(failure);
+  }
+
+  private void completeIfLocated() {
+    if (table.isComplete()) {
+      completeSearch();
+    }
+  }
+
+  private void completeSearch() {
+    stopSearch();
+    result.complete(ShuffleRead.listAttemptIds(table.getRequest(), table.listIncompleteStreams()));
   }
 
   private void stopSearch() {

@@ -4,9 +4,13 @@ import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.core.placement.GroupPlacement;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one read has asked of each server. Answers are dated by the epoch of their request. An
@@ -14,26 +18,23 @@ import java.util.Map;
  * available.
  */
 final class SearchHistory {
-  /** After this time, a request no longer keeps the search from asking the next candidate. */
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(400);
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  private static final int NO_EPOCH = -1;
 
-  /** After a server's first failure, the time in which other replicas replace its stalled disk. */
-  private static final Duration FAILOVER_PERIOD = Duration.ofSeconds(2);
+  private record Key(GroupPlacement placement, int serverId) {}
 
-  /** The epoch of an answer that never counts. */
-  static final int NO_EPOCH = -1;
+  /** An answer for the server's memory only, which says that its disks may have more blocks. */
+  record UncachedAnswer(int epoch, long queuedDiskBytes) {}
 
   private final ClientContext context;
-  private final Map<GroupPlacement, Map<Integer, Integer>> responseEpochs = new HashMap<>();
-  private final Map<ServerLink, Long> requestStartNanos = new LinkedHashMap<>();
+  private final Map<Key, Integer> responseEpochs = new HashMap<>();
+  private final Map<Key, UncachedAnswer> uncachedAnswers = new HashMap<>();
+  private final List<LocateCall> pendingCalls = new ArrayList<>();
   private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
-  private final Map<Integer, Long> firstFailureNanosByServerId = new HashMap<>();
+  private final Set<Integer> diskServerIds = new HashSet<>();
   private int epoch;
   private int minValidEpoch;
   private int minFreshDistantEpoch;
-  private long lastFailureNanos;
 
   SearchHistory(ClientContext context) {
     this.context = context;
@@ -43,15 +44,14 @@ final class SearchHistory {
     return epoch;
   }
 
-  /** Returns the time before which the knowledge that a server is down may be outdated. */
-  long getLastFailureNanos() {
-    return lastFailureNanos;
+  /** Returns the calls in progress, oldest first. The caller may change the list. */
+  List<LocateCall> getPendingCalls() {
+    return pendingCalls;
   }
 
   void invalidateResponses() {
     expireAllResponses();
     minValidEpoch = epoch;
-    lastFailureNanos = context.getNanos();
   }
 
   void expireAllResponses() {
@@ -64,63 +64,56 @@ final class SearchHistory {
   }
 
   boolean hasResponded(SearchTarget target, ServerLink link) {
-    return getResponseEpoch(target, link) >= minValidEpoch;
+    return responseEpochs.getOrDefault(toKey(target, link), NO_EPOCH) >= minValidEpoch;
   }
 
   boolean shouldQuery(SearchTarget target, ServerLink link, boolean isNear) {
-    return getResponseEpoch(target, link) < (isNear ? epoch : minFreshDistantEpoch);
+    return responseEpochs.getOrDefault(toKey(target, link), NO_EPOCH)
+        < (isNear ? epoch : minFreshDistantEpoch);
+  }
+
+  @Nullable UncachedAnswer findUncachedAnswer(SearchTarget target, ServerLink link) {
+    UncachedAnswer answer = uncachedAnswers.get(toKey(target, link));
+    return answer != null && answer.epoch >= minValidEpoch ? answer : null;
   }
 
   /** Returns whether a request to the server is pending or has just failed. */
   boolean isSuspended(ServerLink link) {
-    return requestStartNanos.containsKey(link)
+    return pendingCalls.stream().anyMatch(call -> call.link == link)
         || !context.hasElapsed(
             failureNanosByServerId.getOrDefault(link.getServerId(), 0L), RETRY_DELAY);
   }
 
-  /** Returns whether a request is pending and not overdue. Overdue servers are marked as slow. */
-  boolean awaitsResponse() {
-    if (requestStartNanos.values().stream()
-        .anyMatch(nanos -> !context.hasElapsed(nanos, HEDGE_DELAY))) {
-      return true;
+  /** Records the answer of a call that has received all its pages. */
+  void recordResponse(LocateCall call) {
+    for (SearchTarget target : call.query.targets) {
+      if (call.uncached) {
+        uncachedAnswers.put(
+            toKey(target, call.link), new UncachedAnswer(call.epoch, call.queuedDiskBytes));
+      } else {
+        responseEpochs.put(toKey(target, call.link), call.incomplete ? NO_EPOCH : call.epoch);
+      }
     }
-    requestStartNanos.keySet().forEach(ServerLink::recordSlowRead);
-    return false;
   }
 
-  boolean hasProgressingRequest() {
-    return requestStartNanos.keySet().stream().anyMatch(ServerLink::isProgressing);
+  void recordDiskQuery(int serverId) {
+    diskServerIds.add(serverId);
   }
 
-  void startRequest(ServerLink link) {
-    requestStartNanos.put(link, context.getNanos());
-  }
-
-  void finishRequest(ServerLink link) {
-    requestStartNanos.remove(link);
-  }
-
-  void recordResponse(SearchTarget target, ServerLink link, int requestEpoch) {
-    responseEpochs
-        .computeIfAbsent(target.placement, key -> new HashMap<>())
-        .put(link.getServerId(), requestEpoch);
+  /** Returns whether the server was asked only for what it has in memory. */
+  boolean hasOnlyCachedBlocks(int serverId) {
+    return !diskServerIds.contains(serverId);
   }
 
   void recordFailure(int serverId) {
-    lastFailureNanos = context.getNanos();
-    failureNanosByServerId.put(serverId, lastFailureNanos);
-    firstFailureNanosByServerId.putIfAbsent(serverId, lastFailureNanos);
+    failureNanosByServerId.put(serverId, context.getNanos());
   }
 
-  /** Returns false once the read has needed {@code serverId} for long after its first failure. */
-  boolean canFailOver(int serverId) {
-    Long failureNanos = firstFailureNanosByServerId.get(serverId);
-    return failureNanos == null || !context.hasElapsed(failureNanos, FAILOVER_PERIOD);
+  boolean hasFailed(int serverId) {
+    return failureNanosByServerId.containsKey(serverId);
   }
 
-  private int getResponseEpoch(SearchTarget target, ServerLink link) {
-    return responseEpochs
-        .getOrDefault(target.placement, Map.of())
-        .getOrDefault(link.getServerId(), NO_EPOCH);
+  private static Key toKey(SearchTarget target, ServerLink link) {
+    return new Key(target.placement, link.getServerId());
   }
 }

@@ -1,30 +1,55 @@
 package io.faro.client.internal.read;
 
-import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
-import io.faro.core.Durability;
+import io.faro.core.Hashing;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Decides which servers a search asks next, and starts the probes that it needs. */
+/**
+ * Decides which servers a search asks next, and starts the probes that it needs.
+ *
+ * <p>The holders of a target are the candidates that its writers used. They are asked in list order
+ * for what they have in memory, and then for the rest in the order of their disk queues.
+ */
 final class SearchRound {
   /** Repair and decommission copy a block to one of this many live candidates past the hint. */
   static final int REPAIR_DEPTH = 7;
 
-  /** How long an opening connection keeps its turn while another candidate may be ready. */
-  private static final Duration CONNECT_WAIT = Duration.ofMillis(50);
-
-  /** How long a hinted candidate's opening connection delays the search past the hint. */
+  /** How long a hinted candidate's opening connection delays a disk read or a wider search. */
   private static final Duration HOLDER_CONNECT_WAIT = Duration.ofMillis(500);
 
-  /** The targets to send to each server. */
-  final Map<ServerLink, List<SearchTarget>> requests = new LinkedHashMap<>();
+  /** The targets to send to one server. */
+  static final class Query {
+    final ServerLink link;
+    final boolean memoryOnly;
+    final List<SearchTarget> targets = new ArrayList<>();
+
+    /** Whether the server is a holder of a target for which it has not answered. */
+    boolean asksHolder;
+
+    private Query(ServerLink link, boolean memoryOnly) {
+      this.link = link;
+      this.memoryOnly = memoryOnly;
+    }
+  }
+
+  private record QueryKey(ServerLink link, boolean memoryOnly) {}
+
+  private record DiskCandidate(ServerLink link, int penalty, long queuedBytes, long tieBreaker) {
+    static final Comparator<DiskCandidate> ORDER =
+        Comparator.comparingInt(DiskCandidate::penalty)
+            .thenComparingLong(DiskCandidate::queuedBytes)
+            .thenComparingLong(DiskCandidate::tieBreaker);
+  }
 
   /** Whether a connection is opening that is worth a short wait. */
   boolean connecting;
@@ -40,35 +65,46 @@ final class SearchRound {
 
   private final ServerTable servers;
   private final SearchHistory history;
-  private final long shuffleMapVersion;
+  private final boolean prefersCached;
+  private final Map<QueryKey, Query> queries = new LinkedHashMap<>();
 
-  SearchRound(ServerTable servers, SearchHistory history, ShuffleHandle handle) {
+  /** Without {@code prefersCached}, the first query of each server covers its disks too. */
+  SearchRound(ServerTable servers, SearchHistory history, boolean prefersCached) {
     this.servers = servers;
     this.history = history;
-    this.shuffleMapVersion = handle.getClusterMapVersion();
+    this.prefersCached = prefersCached;
+  }
+
+  Collection<Query> getQueries() {
+    return queries.values();
   }
 
   /**
    * Selects the best of the target's hinted candidates or, if none is left, all available ones
    * among the next {@code extraDepth} live candidates.
-   *
-   * @param swapFirstTwo spreads the reads of a group over both replicas
    */
-  void addTarget(SearchTarget target, int extraDepth, boolean swapFirstTwo) {
+  void addTarget(SearchTarget target, int extraDepth) {
     CandidateList candidates = servers.getCandidates(target.placement);
-    int hintedDepth = Math.min(target.hintedDepth, candidates.size());
-    boolean swap =
-        swapFirstTwo && hintedDepth > 1 && target.placement.durability() == Durability.REPLICATED;
-    ServerLink best = null;
+    int hintedDepth = Math.min(target.getHintedDepth(), candidates.size());
+    List<DiskCandidate> diskCandidates = new ArrayList<>();
     boolean holderConnecting = false;
-    for (int rank = 0; rank < hintedDepth && (best == null || computePenalty(best) > 0); rank++) {
-      ServerLink link = candidates.getLink(swap && rank < 2 ? 1 - rank : rank);
+    for (int index = 0; index < hintedDepth; index++) {
+      boolean isHolder = index < target.holderCount;
+      if (!isHolder && !diskCandidates.isEmpty()) {
+        break;
+      }
+      ServerLink link = candidates.getLink(index);
       if (!history.shouldQuery(target, link, true)) {
         continue;
       }
       if (isAvailable(link)) {
-        best = best == null || computePenalty(link) < computePenalty(best) ? link : best;
-      } else if (link.isConnecting(CONNECT_WAIT)) {
+        SearchHistory.UncachedAnswer answer = history.findUncachedAnswer(target, link);
+        if (prefersCached && isHolder && answer == null && !link.isSlowForReads()) {
+          addQuery(link, target, true, !history.hasResponded(target, link));
+          return;
+        }
+        diskCandidates.add(newDiskCandidate(target, link, answer));
+      } else if (link.isConnecting(ServerLink.CONNECT_WAIT)) {
         connecting = true;
         return;
       } else {
@@ -78,10 +114,12 @@ final class SearchRound {
         holderDown |= needed && !link.isReadable();
       }
     }
-    if (best != null) {
-      addRequest(best, target);
-    } else if (holderConnecting) {
+    if (holderConnecting) {
       connecting = true;
+    } else if (!diskCandidates.isEmpty()) {
+      ServerLink link = Collections.min(diskCandidates, DiskCandidate.ORDER).link;
+      boolean isHolder = target.listHolders(servers).contains(link);
+      addQuery(link, target, false, isHolder && !history.hasResponded(target, link));
     } else {
       // The level 0 list of the same streams covers the rest of the cluster.
       int depth =
@@ -97,8 +135,8 @@ final class SearchRound {
       ServerLink link = candidates.getLink(index);
       if (history.shouldQuery(target, link, liveCount < REPAIR_DEPTH)) {
         if (isAvailable(link)) {
-          addRequest(link, target);
-        } else if (link.isConnecting(CONNECT_WAIT)) {
+          addQuery(link, target, false, false);
+        } else if (link.isConnecting(ServerLink.CONNECT_WAIT)) {
           connecting = true;
         } else {
           recordUnavailable(target, link);
@@ -108,17 +146,15 @@ final class SearchRound {
     }
   }
 
-  /**
-   * Ranks an available server; 0 is best. One that has restarted since the shuffle was registered
-   * must read it from disk, and lacks what was written meanwhile, whereas a draining one still has
-   * it in memory.
-   */
-  private long computePenalty(ServerLink link) {
-    if (link.isSlowForReads()) {
-      return Long.MAX_VALUE;
-    }
-    return 2 * Math.max(0, link.getStartMapVersion() - shuffleMapVersion)
-        + (link.isWritable() ? 0 : 1);
+  /** The disks of a draining server are busy with its flush. Equal servers share the reads. */
+  private DiskCandidate newDiskCandidate(
+      SearchTarget target, ServerLink link, SearchHistory.@Nullable UncachedAnswer answer) {
+    boolean suspected = link.isSlowForReads() || history.hasFailed(link.getServerId());
+    return new DiskCandidate(
+        link,
+        (suspected ? 2 : 0) + (link.isWritable() ? 0 : 1),
+        answer == null ? 0 : answer.queuedDiskBytes(),
+        answer == null ? 0 : Hashing.combine(target.hash, link.getServerId()));
   }
 
   /** Returns whether the search depends on {@code link}: an older answer of it still counts. */
@@ -137,7 +173,11 @@ final class SearchRound {
     return link.isReadable() && !history.isSuspended(link);
   }
 
-  private void addRequest(ServerLink link, SearchTarget target) {
-    requests.computeIfAbsent(link, key -> new ArrayList<>()).add(target);
+  private void addQuery(
+      ServerLink link, SearchTarget target, boolean memoryOnly, boolean asksHolder) {
+    Query query =
+        queries.computeIfAbsent(new QueryKey(link, memoryOnly), key -> new Query(link, memoryOnly));
+    query.targets.add(target);
+    query.asksHolder |= asksHolder;
   }
 }

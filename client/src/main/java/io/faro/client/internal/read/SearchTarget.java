@@ -1,47 +1,47 @@
 package io.faro.client.internal.read;
 
-import com.google.protobuf.UnsafeByteOperations;
 import io.faro.client.LocationHint;
 import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
-import io.faro.core.ShuffleKey;
-import io.faro.core.block.AttemptSet;
+import io.faro.client.internal.connection.CandidateList;
+import io.faro.client.internal.connection.ServerLink;
+import io.faro.client.internal.connection.ServerTable;
+import io.faro.core.Hashing;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.GroupPlans;
-import io.faro.transport.proto.LocateRequest;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
-/** The incomplete streams of a read that may be on the servers of one candidate list. */
+/** The streams of a read that may be on the servers of one candidate list. */
 final class SearchTarget {
   final GroupPlacement placement;
-  final IntArrayList streams = new IntArrayList();
 
-  /** The number of leading candidates that the streams' writers may have used. */
-  int hintedDepth = GroupPlacement.PRIMARY_CANDIDATE_COUNT;
+  /** Differs between the reads of one group. */
+  long hash;
+
+  /** The number of leading candidates that the streams' writers have used. */
+  int holderCount;
+
+  private final IntArrayList streams = new IntArrayList();
 
   private SearchTarget(GroupPlacement placement) {
     this.placement = placement;
   }
 
   /**
-   * Returns the targets of the incomplete streams. Each stream is in its group's level 0 target,
+   * Returns the targets of ascending {@code streams}. Each stream is in its group's level 0 target,
    * whose list contains every server, and in one target for each other level that it is hinted at.
    */
-  static List<SearchTarget> listTargets(ShuffleHandle handle, BlockTable table) {
-    ReadRequest request = table.getRequest();
+  static List<SearchTarget> listTargets(ShuffleHandle handle, ReadRequest request, int[] streams) {
     List<SearchTarget> targets = new ArrayList<>();
     Map<GroupPlacement, SearchTarget> splitTargets = new LinkedHashMap<>();
     SearchTarget[] groupsByPlan = new SearchTarget[GroupPlans.MAX_PLAN_INDEX + 1];
-    for (int stream = 0; stream < request.getStreamCount(); stream++) {
-      if (table.isComplete(stream)) {
-        continue;
-      }
+    for (int stream : streams) {
       int partition = request.getPartition(stream);
       int hint = request.getLocationHint(stream);
       SearchTarget group = groupsByPlan[LocationHint.getPlanIndex(hint)];
@@ -50,12 +50,12 @@ final class SearchTarget {
         groupsByPlan[LocationHint.getPlanIndex(hint)] = group;
         targets.add(group);
       }
-      group.addStream(stream, hint);
+      group.addStream(request, stream);
       for (int level = 1; level <= GroupPlacement.MAX_SPLIT_LEVEL; level++) {
         if (LocationHint.usesSplitLevel(hint, level)) {
           GroupPlacement placement =
               group.placement.forAttempt(level, request.getAttemptId(stream));
-          splitTargets.computeIfAbsent(placement, SearchTarget::new).addStream(stream, hint);
+          splitTargets.computeIfAbsent(placement, SearchTarget::new).addStream(request, stream);
         }
       }
     }
@@ -63,42 +63,34 @@ final class SearchTarget {
     return targets;
   }
 
-  /** Returns a request for the partitions and attempts of {@code targets}. */
-  static LocateRequest.Builder newLocateRequest(
-      ShuffleKey shuffle, ReadRequest request, List<SearchTarget> targets) {
-    LongArrayList attemptIds = new LongArrayList();
-    IntArrayList partitions = new IntArrayList();
-    for (SearchTarget target : targets) {
-      for (int index = 0; index < target.streams.size(); index++) {
-        int stream = target.streams.getInt(index);
-        attemptIds.add(request.getAttemptId(stream));
-        if (index == 0 || request.getPartition(stream) != partitions.topInt()) {
-          partitions.add(request.getPartition(stream));
-        }
-      }
+  /** Returns the distinct streams of {@code targets} in ascending order. */
+  static int[] listStreams(List<SearchTarget> targets) {
+    if (targets.size() == 1) {
+      return targets.get(0).streams.toIntArray();
     }
-    LocateRequest.Builder message =
-        LocateRequest.newBuilder()
-            .setApplicationId(shuffle.applicationId())
-            .setShuffleId(shuffle.shuffleId())
-            .setAttempts(
-                UnsafeByteOperations.unsafeWrap(AttemptSet.of(attemptIds.toLongArray()).encode()));
-    int[] sortedPartitions = partitions.toIntArray();
-    Arrays.sort(sortedPartitions);
-    int rangeEnd = -1;
-    for (int partition : sortedPartitions) {
-      if (partition > rangeEnd) {
-        message.addPartitionRanges(partition).addPartitionRanges(partition + 1);
-      } else {
-        message.setPartitionRanges(message.getPartitionRangesCount() - 1, partition + 1);
-      }
-      rangeEnd = partition + 1;
-    }
-    return message;
+    BitSet streams = new BitSet();
+    targets.forEach(target -> target.streams.intStream().forEach(streams::set));
+    return streams.stream().toArray();
   }
 
-  private void addStream(int stream, int hint) {
+  /** Returns the number of leading candidates that a search asks before it widens. */
+  int getHintedDepth() {
+    return Math.max(holderCount, GroupPlacement.PRIMARY_CANDIDATE_COUNT);
+  }
+
+  List<ServerLink> listHolders(ServerTable servers) {
+    CandidateList candidates = servers.getCandidates(placement);
+    return IntStream.range(0, Math.min(holderCount, candidates.size()))
+        .mapToObj(candidates::getLink)
+        .toList();
+  }
+
+  private void addStream(ReadRequest request, int stream) {
+    if (streams.isEmpty()) {
+      hash = Hashing.combine(request.getPartition(stream), request.getAttemptId(stream));
+    }
     streams.add(stream);
-    hintedDepth = Math.max(hintedDepth, LocationHint.getCandidateDepth(hint));
+    int depth = LocationHint.getCandidateDepth(request.getLocationHint(stream));
+    holderCount = Math.max(holderCount, depth > 0 ? depth : GroupPlacement.PRIMARY_CANDIDATE_COUNT);
   }
 }

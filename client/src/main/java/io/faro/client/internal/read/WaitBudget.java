@@ -1,125 +1,160 @@
 package io.faro.client.internal.read;
 
+import io.faro.client.ShuffleHandle;
 import io.faro.client.WaitCause;
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.WaitRecorder;
-import io.faro.core.runtime.EventLoop;
+import io.faro.core.Durability;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /**
- * Limits the total time that the caller of one read waits for unavailable servers. If a failure
- * delays any part of a wait, it counts in full, except for slow transfers and long queues. Confined
- * to the client's loop.
+ * Limits the total time that the caller of one read waits for unavailable servers. Confined to the
+ * client's loop.
+ *
+ * <p>A wait counts once a needed block has no location on an available server. It then counts in
+ * full, except for the time in which the needed blocks were queued at a server that holds them.
  */
 final class WaitBudget {
-  /** Keeps a late timer from exceeding the timeout. */
-  private static final long TIMER_MARGIN_NANOS = Duration.ofMillis(100).toNanos();
+  /** The start time of a wait while the caller does not wait. */
+  static final long NO_WAIT = 0;
+
+  /** A request is queued once it has taken this long. */
+  static final Duration MIN_QUEUE_TIME = Duration.ofMillis(500);
+
+  /** The longest time that it takes to detect a silent server or a stalled disk. */
+  private static final Duration FAILURE_DETECTION_TIME = Duration.ofMillis(2500);
+
+  /** The same for a hung disk, after which a server answers without its blocks. */
+  static final Duration HANG_DETECTION_TIME = Duration.ofSeconds(21);
+
+  /** Keeps a late check from exceeding the timeout, and gives a last failover its chance. */
+  private static final long MARGIN_NANOS = 2 * BlockLocator.TICK_INTERVAL.toNanos();
 
   /** The last tenth of the timeout is for a search of all servers. */
   private static final int FINAL_SEARCH_DIVISOR = 10;
 
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
-
   private final ClientContext context;
   private final WaitRecorder recorder;
-  private final BooleanSupplier isProgressing;
-  private final Runnable onAlmostExpired;
-  private final Runnable onExpired;
-  private final List<EventLoop.Timer> timers = new ArrayList<>();
-
-  /** Runs during a wait. */
-  private EventLoop.@Nullable Timer sampleTimer;
-
-  private long waitStartNanos;
-  private long progressNanos;
+  private final ShuffleHandle handle;
+  private final LongSupplier waitStartNanos;
+  private final LongSupplier remainingNanos = this::getRemainingNanos;
   private long usedNanos;
+  private long lastSampleNanos;
 
-  /**
-   * Creates an unused budget.
-   *
-   * @param isProgressing whether a request of the read waits for a transfer or in an advancing
-   *     queue
-   */
-  WaitBudget(
-      ServerTable servers,
-      BooleanSupplier isProgressing,
-      Runnable onAlmostExpired,
-      Runnable onExpired) {
+  // Of the current wait.
+  private long delayStartNanos = NO_WAIT;
+  private long queuedNanos;
+  private long consecutiveQueuedNanos;
+  private int slowServerId;
+
+  /** {@code waitStartNanos} tells since when the caller waits, or returns {@link #NO_WAIT}. */
+  WaitBudget(ServerTable servers, ShuffleHandle handle, LongSupplier waitStartNanos) {
     this.context = servers.getContext();
     this.recorder = servers.getWaitRecorder();
-    this.isProgressing = isProgressing;
-    this.onAlmostExpired = onAlmostExpired;
-    this.onExpired = onExpired;
+    this.handle = handle;
+    this.waitStartNanos = waitStartNanos;
+  }
+
+  static Duration getDetectionTime(RpcException failure) {
+    return failure.getCode() == ErrorCode.ERROR_CODE_TIMEOUT
+        ? ServerLink.MAX_QUEUE_TIME
+        : FAILURE_DETECTION_TIME;
   }
 
   Duration getUsedTime() {
     return Duration.ofNanos(usedNanos);
   }
 
-  void startWait() {
-    if (sampleTimer == null) {
-      sampleTimer = context.loop().scheduleRepeating(SAMPLE_INTERVAL, this::sampleProgress);
-      waitStartNanos = context.getNanos();
-      progressNanos = 0;
-    }
+  boolean isAlmostExpired() {
+    return delayStartNanos != NO_WAIT
+        && getRemainingNanos() <= context.settings().readTimeout().toNanos() / FINAL_SEARCH_DIVISOR;
   }
 
-  /** Charges the current wait, if any, to the budget. */
+  boolean isExpired() {
+    return delayStartNanos != NO_WAIT
+        && consecutiveQueuedNanos == 0
+        && getRemainingNanos() <= MARGIN_NANOS
+        && context.getNanos() - delayStartNanos >= MARGIN_NANOS;
+  }
+
+  /** Makes the current wait, if any, count. */
   void markDelayed() {
-    if (sampleTimer != null && timers.isEmpty()) {
-      scheduleTimers();
-    }
-  }
-
-  void endWait() {
-    if (sampleTimer == null) {
-      return;
-    }
-    sampleTimer.cancel();
-    sampleTimer = null;
-    long chargedNanos = timers.isEmpty() ? 0 : getChargeableNanos();
-    recorder.addWait(WaitCause.FETCH, context.getNanos() - waitStartNanos - chargedNanos);
-    if (!timers.isEmpty()) {
-      recorder.addWait(WaitCause.READ_UNAVAILABLE, chargedNanos);
-      usedNanos += chargedNanos;
-      context.metrics().recordReadWait(usedNanos);
-      cancelTimers();
-    }
-  }
-
-  private void sampleProgress() {
-    if (isProgressing.getAsBoolean()) {
-      progressNanos += SAMPLE_INTERVAL.toNanos();
-      if (!timers.isEmpty()) {
-        cancelTimers();
-        scheduleTimers();
+    if (delayStartNanos == NO_WAIT && isWaiting()) {
+      delayStartNanos = context.getNanos();
+      if (handle.getDurability() == Durability.DISK) {
+        recorder.addDelayedRead(remainingNanos);
       }
     }
   }
 
-  private long getChargeableNanos() {
-    return Math.max(0, context.getNanos() - waitStartNanos - progressNanos);
+  /** Records the state of the needed blocks since the previous sample. */
+  void addSample(boolean queued) {
+    long nowNanos = context.getNanos();
+    long startNanos = waitStartNanos.getAsLong();
+    if (queued && startNanos != NO_WAIT) {
+      long sampleNanos = nowNanos - Math.max(startNanos, lastSampleNanos);
+      queuedNanos += sampleNanos;
+      consecutiveQueuedNanos += sampleNanos;
+    } else {
+      consecutiveQueuedNanos = 0;
+    }
+    lastSampleNanos = nowNanos;
   }
 
-  private void scheduleTimers() {
-    long timeoutNanos = context.settings().readTimeout().toNanos();
-    long remainingNanos = timeoutNanos - usedNanos - getChargeableNanos() - TIMER_MARGIN_NANOS;
-    scheduleTimer(remainingNanos - timeoutNanos / FINAL_SEARCH_DIVISOR, onAlmostExpired);
-    // Even with no time left, a failover to an available replica gets its chance.
-    scheduleTimer(Math.max(remainingNanos, TIMER_MARGIN_NANOS), onExpired);
+  /** Counts up to {@code detectionTime} of a failed request, in which it only seemed queued. */
+  void chargeFailedRequest(long startNanos, Duration detectionTime) {
+    if (context.hasElapsed(startNanos, MIN_QUEUE_TIME)) {
+      queuedNanos -= Math.min(consecutiveQueuedNanos, detectionTime.toNanos());
+      consecutiveQueuedNanos = 0;
+    }
   }
 
-  private void scheduleTimer(long delayNanos, Runnable task) {
-    timers.add(context.loop().schedule(Duration.ofNanos(Math.max(0, delayNanos)), task));
+  /** Attributes the current wait to {@code serverId}, unless another server has delayed it. */
+  void recordSlowServer(int serverId) {
+    slowServerId = slowServerId == 0 ? serverId : slowServerId;
   }
 
-  private void cancelTimers() {
-    timers.forEach(EventLoop.Timer::cancel);
-    timers.clear();
+  /** Ends the current wait, if any. {@code lastServerId} is the server that answered last. */
+  void endWait(int lastServerId) {
+    long startNanos = waitStartNanos.getAsLong();
+    if (startNanos != NO_WAIT) {
+      int shuffleId = handle.getKey().shuffleId();
+      int serverId = slowServerId != 0 ? slowServerId : lastServerId;
+      long chargedNanos = getChargedNanos();
+      recorder.addWait(
+          WaitCause.FETCH, shuffleId, serverId, context.getNanos() - startNanos - chargedNanos);
+      if (delayStartNanos != NO_WAIT) {
+        recorder.addWait(WaitCause.READ_UNAVAILABLE, shuffleId, serverId, chargedNanos);
+        usedNanos += chargedNanos;
+        context.metrics().recordReadWait(usedNanos);
+      }
+    }
+    delayStartNanos = NO_WAIT;
+    queuedNanos = 0;
+    consecutiveQueuedNanos = 0;
+    slowServerId = 0;
+  }
+
+  void close() {
+    recorder.removeDelayedRead(remainingNanos);
+  }
+
+  private boolean isWaiting() {
+    return waitStartNanos.getAsLong() != NO_WAIT;
+  }
+
+  private long getRemainingNanos() {
+    return context.settings().readTimeout().toNanos() - usedNanos - getChargedNanos();
+  }
+
+  private long getChargedNanos() {
+    return delayStartNanos == NO_WAIT || !isWaiting()
+        ? 0
+        : Math.max(0, context.getNanos() - waitStartNanos.getAsLong() - queuedNanos);
   }
 }

@@ -1,4 +1,4 @@
-package io.faro.server.flow;
+package io.faro.server.read;
 
 import io.faro.core.runtime.Platform;
 import io.faro.transport.rpc.Session;
@@ -7,8 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Tells the readers of long-queued requests that the server still completes reads, so that they do
- * not take an overloaded server for an unavailable one. Thread-safe.
+ * Tells the readers of 0.1.0, whose requests time out, that the server still completes reads, so
+ * that they do not take an overloaded server for an unavailable one. Thread-safe.
  */
 public final class ReadProgress {
   public static final Duration REPORT_INTERVAL = Duration.ofMillis(500);
@@ -37,11 +37,12 @@ public final class ReadProgress {
     return read;
   }
 
-  public synchronized void removeRead(PendingRead read, boolean completed) {
+  public synchronized void removeRead(PendingRead read) {
     pendingReads.remove(read);
-    if (completed) {
-      lastCompletionNanos = platform.getNanoTime();
-    }
+  }
+
+  public void recordCompletion() {
+    lastCompletionNanos = platform.getNanoTime();
   }
 
   public synchronized void reportProgress() {

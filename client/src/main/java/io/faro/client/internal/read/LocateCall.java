@@ -1,0 +1,204 @@
+package io.faro.client.internal.read;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.faro.client.ReadRequest;
+import io.faro.client.internal.connection.ServerLink;
+import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.AttemptSet;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.block.BlockRanges;
+import io.faro.core.block.RangeSummarizer;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.proto.LocateResponse;
+import io.faro.transport.rpc.Reply;
+import io.faro.transport.rpc.RpcException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One query of a search at one server, through all its pages. A query for many streams is split
+ * into requests that the server answers in parallel. Confined to the client's loop.
+ */
+final class LocateCall {
+  /** Their ranges usually fit in one page. */
+  private static final int STREAMS_PER_REQUEST = Limits.MAX_FETCH_BLOCKS / 2;
+
+  /** Receives the events of a call, until it ends or is cancelled. */
+  interface Listener {
+    /** Takes ownership of {@code blocks}. {@code finished} is true for the call's last page. */
+    void onPage(LocateCall call, BlockRanges ranges, ReceivedBlocks blocks, boolean finished);
+
+    void onFailure(LocateCall call, RpcException failure);
+  }
+
+  private record Page(LocateResponse response, BlockRanges ranges, ReceivedBlocks blocks) {}
+
+  final SearchRound.Query query;
+  final ServerLink link;
+  final int epoch;
+  final long startNanos;
+
+  /** Whether a failed, hung or missing disk may hold more blocks. */
+  boolean incomplete;
+
+  /** Whether the server may have more blocks outside its memory. */
+  boolean uncached;
+
+  long queuedDiskBytes;
+
+  /** The bytes for which the hedging budget was charged, or -1 if the call is no hedge. */
+  int hedgeBytes = -1;
+
+  private final ShuffleKey shuffle;
+  private final RangeTable table;
+  private final InlineBlocks inlineBlocks;
+  private final Listener listener;
+  private Runnable[] cancelActions = {};
+  private int pendingRequestCount;
+  private int reservedInlineBytes;
+
+  LocateCall(
+      ShuffleKey shuffle,
+      RangeTable table,
+      InlineBlocks inlineBlocks,
+      SearchRound.Query query,
+      int epoch,
+      long startNanos,
+      Listener listener) {
+    this.shuffle = shuffle;
+    this.table = table;
+    this.inlineBlocks = inlineBlocks;
+    this.query = query;
+    this.link = query.link;
+    this.epoch = epoch;
+    this.startNanos = startNanos;
+    this.listener = listener;
+  }
+
+  static LocateRequest.Builder newRequest(
+      ShuffleKey shuffle, List<Integer> partitionRanges, AttemptSet attempts) {
+    return LocateRequest.newBuilder()
+        .setApplicationId(shuffle.applicationId())
+        .setShuffleId(shuffle.shuffleId())
+        .addAllPartitionRanges(partitionRanges)
+        .setAttempts(UnsafeByteOperations.unsafeWrap(attempts.encode()))
+        // Without it, a server of 0.1.0 drops a request that it has queued for 20 s.
+        .setAcceptsProgress(true);
+  }
+
+  /** Returns {@code response} if its cursor advances and its index has whole entries. */
+  static LocateResponse checkResponse(LocateRequest request, LocateResponse response) {
+    if ((response.getNextCursor() != 0 && response.getNextCursor() <= request.getCursor())
+        || response.getBlockIndex().size() % BlockIndex.ENTRY_BYTES != 0) {
+      throw newMalformedResponseException(request);
+    }
+    return response;
+  }
+
+  void start(int maxInlineBytes, boolean failOnStall) {
+    ReadRequest read = table.getRequest();
+    int[] streams = SearchTarget.listStreams(query.targets);
+    pendingRequestCount = Math.floorDiv(streams.length - 1, STREAMS_PER_REQUEST) + 1;
+    cancelActions = new Runnable[pendingRequestCount];
+    // The located blocks of a partly located stream would be transferred again.
+    boolean usesInline =
+        pendingRequestCount == 1 && Arrays.stream(streams).noneMatch(table::hasLocatedBlocks);
+    for (int index = 0; index < cancelActions.length; index++) {
+      int start = index * STREAMS_PER_REQUEST;
+      int[] partitions = new int[Math.min(STREAMS_PER_REQUEST, streams.length - start)];
+      long[] attemptIds = new long[partitions.length];
+      Arrays.setAll(partitions, offset -> read.getPartition(streams[start + offset]));
+      Arrays.setAll(attemptIds, offset -> read.getAttemptId(streams[start + offset]));
+      sendRequest(
+          index,
+          newRequest(shuffle, BlockRanges.toPartitionRanges(partitions), AttemptSet.of(attemptIds))
+              .setMaxInlineBytes(usesInline ? maxInlineBytes : 0)
+              .setMaxRangeBytes(table.getMaxRangeBytes())
+              .setMemoryOnly(query.memoryOnly)
+              .setFailOnStall(failOnStall)
+              .build());
+    }
+  }
+
+  void cancel() {
+    Arrays.stream(cancelActions).forEach(Runnable::run);
+    reserveInlineBytes(0);
+  }
+
+  private void sendRequest(int index, LocateRequest request) {
+    reserveInlineBytes(request.getMaxInlineBytes());
+    cancelActions[index] =
+        link.callCancellably(
+            Methods.LOCATE,
+            request,
+            reply -> decodePage(request, reply),
+            page -> page.blocks.release(),
+            page -> onPage(index, request, page),
+            failure -> {
+              cancel();
+              listener.onFailure(this, failure);
+            });
+  }
+
+  private void onPage(int index, LocateRequest request, Page page) {
+    reserveInlineBytes(0);
+    incomplete |= page.response.getIncomplete();
+    uncached |= page.response.getUncached();
+    queuedDiskBytes = page.response.getQueuedDiskBytes();
+    if (page.blocks.corrupt && request.getMaxInlineBytes() > 0) {
+      // Only the index tells which blocks are corrupt.
+      sendRequest(index, request.toBuilder().setMaxInlineBytes(0).build());
+    } else if (page.response.getNextCursor() != 0) {
+      int inlineBytes = Math.max(0, request.getMaxInlineBytes() - page.blocks.getByteCount());
+      sendRequest(
+          index,
+          request.toBuilder()
+              .setCursor(page.response.getNextCursor())
+              .setMaxInlineBytes(inlineBytes)
+              .build());
+    } else {
+      pendingRequestCount--;
+    }
+    listener.onPage(this, page.ranges, page.blocks, pendingRequestCount == 0);
+  }
+
+  private void reserveInlineBytes(int byteCount) {
+    inlineBlocks.release(reservedInlineBytes);
+    inlineBlocks.reserve(byteCount);
+    reservedInlineBytes = byteCount;
+  }
+
+  private Page decodePage(LocateRequest request, Reply<LocateResponse> reply) {
+    try {
+      LocateResponse response = checkResponse(request, reply.response());
+      BlockRanges ranges = decodeRanges(response, request.getMaxRangeBytes());
+      return new Page(
+          response,
+          ranges,
+          new ReceivedBlocks(shuffle, table.getRequest(), reply.payload().retain()));
+    } catch (IllegalArgumentException e) {
+      throw newMalformedResponseException(request);
+    } finally {
+      reply.payload().release();
+    }
+  }
+
+  /** A server of 0.1.0 lists each block. */
+  private static BlockRanges decodeRanges(LocateResponse response, int maxRangeBytes) {
+    if (response.getBlockIndex().isEmpty()) {
+      return BlockRanges.decode(response.getBlockRanges().asReadOnlyByteBuffer());
+    }
+    RangeSummarizer summarizer = new RangeSummarizer(maxRangeBytes);
+    summarizer.addEntries(BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()));
+    return BlockRanges.decode(summarizer.getRanges().encode());
+  }
+
+  private static RpcException newMalformedResponseException(LocateRequest request) {
+    return new RpcException(
+        ErrorCode.ERROR_CODE_INTERNAL,
+        "malformed locate response to cursor " + request.getCursor());
+  }
+}

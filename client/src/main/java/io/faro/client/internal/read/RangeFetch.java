@@ -1,0 +1,167 @@
+package io.faro.client.internal.read;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.UnsafeByteOperations;
+import io.faro.client.ReadRequest;
+import io.faro.client.internal.connection.ServerLink;
+import io.faro.core.ShuffleKey;
+import io.faro.core.block.BlockIndex;
+import io.faro.core.block.BlockRanges;
+import io.faro.core.block.RangeFilter;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.CorruptionReport;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.FetchRangesRequest;
+import io.faro.transport.proto.FetchRequest;
+import io.faro.transport.proto.FetchResponse;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.rpc.Method;
+import io.faro.transport.rpc.RpcException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request to one server for some ranges. A server of 0.1.0 is asked for the blocks' index
+ * entries first. Confined to the client's loop.
+ */
+final class RangeFetch {
+  private static final Logger LOG = LoggerFactory.getLogger(RangeFetch.class);
+
+  final ServerLink link;
+  final long startNanos;
+
+  private final ShuffleKey shuffle;
+  private final BlockRanges ranges;
+  private final int maxBytes;
+  private final boolean failOnStall;
+  private Runnable cancelAction = () -> {};
+
+  RangeFetch(
+      ServerLink link,
+      ShuffleKey shuffle,
+      BlockRanges ranges,
+      int maxBytes,
+      boolean failOnStall,
+      long startNanos) {
+    this.link = link;
+    this.shuffle = shuffle;
+    this.ranges = ranges;
+    this.maxBytes = maxBytes;
+    this.failOnStall = failOnStall;
+    this.startNanos = startNanos;
+  }
+
+  /** Runs one of the callbacks in a later task, unless the fetch is cancelled first. */
+  void start(
+      ReadRequest read,
+      boolean expectsCached,
+      Consumer<ReceivedBlocks> onSuccess,
+      Consumer<RpcException> onFailure) {
+    FetchRangesRequest request =
+        FetchRangesRequest.newBuilder()
+            .setApplicationId(shuffle.applicationId())
+            .setShuffleId(shuffle.shuffleId())
+            .setBlockRanges(UnsafeByteOperations.unsafeWrap(ranges.encode()))
+            .setMaxBytes(maxBytes)
+            .setFailOnStall(failOnStall)
+            .setExpectsCached(expectsCached)
+            .build();
+    sendFetch(
+        Methods.FETCH_RANGES,
+        request,
+        read,
+        onSuccess,
+        failure -> {
+          if (failure.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_METHOD) {
+            findEntries(
+                entries ->
+                    sendFetch(Methods.FETCH, newFetchRequest(entries), read, onSuccess, onFailure),
+                onFailure);
+          } else {
+            onFailure.accept(failure);
+          }
+        });
+  }
+
+  void cancel() {
+    cancelAction.run();
+  }
+
+  /** Tells the server that the blocks arrived corrupt, so that it checks and repairs them. */
+  void reportCorruption() {
+    Consumer<RpcException> onFailure =
+        failure ->
+            LOG.warn("Cannot report the corrupt block to {}: {}", link, failure.getMessage());
+    findEntries(
+        entries ->
+            link.call(
+                Methods.REPORT_CORRUPTION,
+                CorruptionReport.newBuilder()
+                    .setApplicationId(shuffle.applicationId())
+                    .setShuffleId(shuffle.shuffleId())
+                    .setBlockIndex(entries)
+                    .build(),
+                response -> {},
+                onFailure),
+        onFailure);
+  }
+
+  private <Q extends MessageLite> void sendFetch(
+      Method<Q, FetchResponse> method,
+      Q request,
+      ReadRequest read,
+      Consumer<ReceivedBlocks> onSuccess,
+      Consumer<RpcException> onFailure) {
+    cancelAction =
+        link.callCancellably(
+            method,
+            request,
+            reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
+            ReceivedBlocks::release,
+            onSuccess,
+            onFailure);
+  }
+
+  private FetchRequest newFetchRequest(ByteString entries) {
+    return FetchRequest.newBuilder()
+        .setApplicationId(shuffle.applicationId())
+        .setShuffleId(shuffle.shuffleId())
+        .setBlockIndex(entries)
+        .setFailOnStall(failOnStall)
+        .setAcceptsProgress(true)
+        .build();
+  }
+
+  private void findEntries(Consumer<ByteString> onSuccess, Consumer<RpcException> onFailure) {
+    LocateRequest request =
+        LocateCall.newRequest(shuffle, ranges.toPartitionRanges(), ranges.toAttemptSet())
+            .setFailOnStall(failOnStall)
+            .build();
+    requestEntries(request, new RangeFilter(ranges, maxBytes), onSuccess, onFailure);
+  }
+
+  private void requestEntries(
+      LocateRequest request,
+      RangeFilter filter,
+      Consumer<ByteString> onSuccess,
+      Consumer<RpcException> onFailure) {
+    cancelAction =
+        link.callCancellably(
+            Methods.LOCATE,
+            request,
+            reply -> LocateCall.checkResponse(request, ServerLink.discardPayload(reply)),
+            page -> {},
+            page -> {
+              filter.addEntries(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+              if (filter.isComplete() || page.getNextCursor() == 0) {
+                onSuccess.accept(UnsafeByteOperations.unsafeWrap(filter.getEntries().encode()));
+              } else {
+                LocateRequest next = request.toBuilder().setCursor(page.getNextCursor()).build();
+                requestEntries(next, filter, onSuccess, onFailure);
+              }
+            },
+            onFailure);
+  }
+}
