@@ -19,6 +19,10 @@ server:
   diskCount: 1
   diskSize: 100Gi
   storageClassName: ""
+  # By default the buffer's cache survives a restart of the container, but not the replacement of its
+  # pod. With a tmpfs of the node here, such as /dev/shm, it also survives a Helm upgrade. That needs
+  # permission to use hostPath volumes; see docs/storage.md.
+  bufferHostPath: ""
   # SIGKILL follows this period, so it must outlast the flush of a full buffer.
   terminationGracePeriodSeconds: 900
   # Memory: the buffer, a quarter of it for reads (at most 1g), an eighth of it for responses,

@@ -119,7 +119,20 @@ spec:
             - name: data-{{ . }}
               mountPath: /data/{{ . }}
             {{- end }}
+            {{- if eq $kind "server" }}
+            - name: buffer
+              mountPath: /dev/shm
+            {{- end }}
       volumes: {{- include "faro.secretVolumes" (dict "root" $ "secretKey" "cluster.key") | nindent 8 }}
+        {{- if eq $kind "server" }}
+        # The runtime's own /dev/shm has 64 MB. These pages count toward the container's memory limit.
+        - name: buffer
+          {{- with $values.bufferHostPath }}
+          hostPath: {path: {{ quote . }}, type: Directory}
+          {{- else }}
+          emptyDir: {medium: Memory}
+          {{- end }}
+        {{- end }}
   volumeClaimTemplates:
     {{- range $diskIndexes }}
     - metadata:

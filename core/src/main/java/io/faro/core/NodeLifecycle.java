@@ -26,6 +26,9 @@ public interface NodeLifecycle {
    */
   void checkVersion(String version) throws IOException;
 
+  /** Returns whether a supervisor will start this node again after its exit. */
+  boolean isRestartExpected();
+
   /** Called just before a planned exit, if the next start must use {@code targetVersion}. */
   void onUpgrade(String targetVersion) throws IOException;
 }

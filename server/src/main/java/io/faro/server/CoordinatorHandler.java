@@ -38,6 +38,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private boolean mapReceived;
 
   private boolean restartsNext;
+  private boolean restartOrdered;
   private String targetVersion = "";
   private String refusal = "";
 
@@ -163,6 +164,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
         fleetSampleAge < MAX_FLEET_SAMPLE_AGE ? fleetDirtyFraction : 1);
   }
 
+  /** Returns whether an upgrade or a maintenance lock has asked for this exit. */
+  boolean isRestartOrdered() {
+    return restartOrdered;
+  }
+
   /** Returns how an exit at this moment would end. */
   Termination getTermination() {
     return new Termination(targetVersion, refusal);
@@ -171,6 +177,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private void applyDrainOrder(DrainOrder order) {
     boolean ordered = order.getIncarnation() == state.incarnation;
     if (ordered || !drain.isExitRequested()) {
+      restartOrdered = ordered;
       targetVersion = ordered ? order.getTargetVersion() : "";
     }
     if (ordered && !order.getAwaitSignal()) {

@@ -94,7 +94,8 @@ final class ServerComponents {
     this.handlers =
         new RequestHandlers(
             platform, settings, incarnation, store, repair, forwarder, cacheHandoff, counters);
-    handlers.phase.setStartMapVersion(clusterMap.getVersion());
+    handlers.phase.setStartMapVersion(
+        store.getRecoveryResult().restoredBuffer() ? 0 : clusterMap.getVersion());
     this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);
   }
 

@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The options of a server process. */
 public final class ServerOptions {
@@ -95,6 +96,12 @@ public final class ServerOptions {
           "Off-heap memory for blocks, at least 16m. Reads in progress use a quarter as much again"
               + " (32m to 1g).");
 
+  public static final Option<Path> BUFFER_DIRECTORY =
+      new Option<>(
+          "buffer-directory",
+          Values::parsePath,
+          "/dev/shm",
+          "A tmpfs larger than `buffer-size`, in which the buffer's cache survives a planned restart. With `none`, or without such a tmpfs, each restart empties the cache.");
   public static final Option<Boolean> DIRECT_IO =
       new Option<>(
           "direct-io",
@@ -131,6 +138,7 @@ public final class ServerOptions {
                   HTTP_ADDRESS,
                   DATA_DIRS,
                   BUFFER_SIZE,
+                  BUFFER_DIRECTORY,
                   DIRECT_IO,
                   HOT_GROUP_SIZE,
                   REPAIR_RATE),
@@ -177,6 +185,12 @@ public final class ServerOptions {
         configuration.get(REPAIR_RATE),
         defaults.repairBatchBytes(),
         defaults.heartbeatInterval());
+  }
+
+  /** Returns the directory of the buffer's file, or null for a private buffer. */
+  static @Nullable Path findBufferDirectory(Configuration configuration) {
+    Path directory = configuration.get(BUFFER_DIRECTORY);
+    return directory.equals(Values.parsePath("none")) ? null : directory;
   }
 
   private static StorageSettings toStorageSettings(Configuration configuration) {

@@ -90,7 +90,10 @@ public final class ServerProcess {
     Platform platform = new SystemPlatform(this::onTaskFailure);
     NettyNetwork network =
         new NettyNetwork(Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()), tls);
-    FileAccess files = new LocalFileAccess(configuration.get(ServerOptions.DIRECT_IO));
+    FileAccess files =
+        new LocalFileAccess(
+            configuration.get(ServerOptions.DIRECT_IO),
+            ServerOptions.findBufferDirectory(configuration));
     ShuffleServer server =
         ShuffleServer.start(
                 settings,
@@ -103,7 +106,7 @@ public final class ServerProcess {
                   return WarmUp.start(service, store);
                 })
             .join();
-    stopSignal.thenRun(server::requestStop);
+    stopSignal.thenRun(() -> server.requestStop(lifecycle.isRestartExpected()));
     startHttpEndpoint(server, platform, network, keyRing);
     CompletableFuture<Termination> terminated = server.getTerminationFuture();
     CompletableFuture.anyOf(server.getReadyFuture(), terminated).join();
@@ -133,7 +136,7 @@ public final class ServerProcess {
     try {
       HttpEndpoint.listen(network, address.get(), keyRing, ServerRoutes.create(server, platform));
     } catch (IOException e) {
-      server.requestStop();
+      server.requestStop(/* restartExpected= */ false);
       server.getTerminationFuture().join();
       throw new CompletionException(new UncheckedIOException(e.getMessage(), e));
     }

@@ -42,6 +42,7 @@ public final class ShuffleServer implements AutoCloseable {
   private final List<EventLoop.Timer> timers;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final CompletableFuture<Termination> termination = new CompletableFuture<>();
+  private boolean restartExpected;
 
   /**
    * Recovers the data directories and starts listening. The future fails if either is impossible. A
@@ -146,9 +147,18 @@ public final class ShuffleServer implements AutoCloseable {
     return CompletableFuture.supplyAsync(() -> state.computeStatus(link.isReachable()), state.loop);
   }
 
-  /** Starts a planned stop, as SIGTERM does. */
+  /** Starts a planned stop, as SIGTERM does under a supervisor. */
   public void requestStop() {
-    state.loop.execute(drain::requestExit);
+    requestStop(/* restartExpected= */ true);
+  }
+
+  /** Without {@code restartExpected} or a drain order, the stop also frees the shared buffer. */
+  void requestStop(boolean restartExpected) {
+    state.loop.execute(
+        () -> {
+          this.restartExpected = restartExpected;
+          drain.requestExit();
+        });
   }
 
   /** Stops at once and flushes nothing, as a crash does. */
@@ -173,6 +183,9 @@ public final class ShuffleServer implements AutoCloseable {
     state.storeEvents.subscribe(state.handlers.pushes::serveCreditRequests, this::sendHeartbeat);
     state.subscribeToRepair(this::sendHeartbeat);
     link.start();
+    if (recovery.restoredBuffer()) {
+      state.cacheHandoff.releasePreviousPeers();
+    }
     if (getServerId() != 0) {
       ready.complete(null);
     }
@@ -192,7 +205,17 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   private void terminate() {
-    close();
-    termination.complete(coordinatorHandler.getTermination());
+    Termination outcome = coordinatorHandler.getTermination();
+    boolean keepBuffer =
+        outcome.refusal().isEmpty() && (restartExpected || coordinatorHandler.isRestartOrdered());
+    (keepBuffer
+            ? state.store.handOverBuffer(state.incarnation)
+            : CompletableFuture.<Void>completedFuture(null))
+        .whenCompleteAsync(
+            (ignored, failure) -> {
+              close();
+              termination.complete(outcome);
+            },
+            state.loop);
   }
 }

@@ -131,6 +131,12 @@ public interface BlockStore extends AutoCloseable {
    */
   CompletableFuture<Void> stop(long incarnation);
 
+  /**
+   * Leaves the cached blocks to the next process, if the buffer is in shared memory. Call it
+   * between {@link #stop} and {@link #close}, with the same {@code incarnation}. It never fails.
+   */
+  CompletableFuture<Void> handOverBuffer(long incarnation);
+
   /** Reverts {@link #stop}. Reservations succeed again once its checkpoint has been replaced. */
   CompletableFuture<Void> resume();
 

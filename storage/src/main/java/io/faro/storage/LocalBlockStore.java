@@ -18,6 +18,7 @@ import io.faro.storage.context.StoreLock;
 import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.file.FileAccess;
+import io.faro.storage.handoff.BufferHandoff;
 import io.faro.storage.read.Reader;
 import io.faro.storage.read.StandbyLoader;
 import io.faro.storage.recovery.Recovery;
@@ -47,6 +48,7 @@ public final class LocalBlockStore implements BlockStore {
   private final Compactor compactor;
   private final Appender appender;
   private final Reader reader;
+  private final BufferHandoff handoff;
   private final Recovery recovery;
   private final StandbyLoader standbyLoader;
   private EventLoop.@Nullable Timer timer;
@@ -67,7 +69,8 @@ public final class LocalBlockStore implements BlockStore {
     compactor = new Compactor(context, disks, segments, writer, checkpointer);
     appender = new Appender(context, catalog, buffer, disks, flusher, checkpointer);
     reader = new Reader(context, catalog, buffer, disks);
-    recovery = new Recovery(context, catalog, disks, segments, checkpointer);
+    handoff = new BufferHandoff(context, catalog, buffer);
+    recovery = new Recovery(context, catalog, disks, segments, checkpointer, handoff);
     standbyLoader = new StandbyLoader(context, catalog, buffer);
   }
 
@@ -85,6 +88,7 @@ public final class LocalBlockStore implements BlockStore {
       Listener listener) {
     LocalBlockStore store =
         new LocalBlockStore(new StoreContext(settings, platform, allocator, listener), files);
+    store.handoff.open(files);
     return store
         .lock
         .call(store::start)
@@ -246,6 +250,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public CompletableFuture<Void> handOverBuffer(long incarnation) {
+    return handoff.handOver(incarnation);
+  }
+
+  @Override
   public CompletableFuture<Void> resume() {
     return callAsync(checkpointer::resume);
   }
@@ -297,6 +306,8 @@ public final class LocalBlockStore implements BlockStore {
                 context.relocatedBytes.sum(),
                 context.memoryReadBytes.sum(),
                 context.diskReadBytes.sum(),
+                context.restoredBytes.sum(),
+                handoff.getUnverifiedRunCount(),
                 context.dataLossCount.sum()));
   }
 
@@ -312,6 +323,7 @@ public final class LocalBlockStore implements BlockStore {
           disks.getDisks().forEach(Disk::close);
           flusher.failWaiters("the store is closed");
         });
+    handoff.close();
   }
 
   private CompletableFuture<RecoveryResult> start() {

@@ -10,12 +10,14 @@ import java.util.Map;
  *
  * @param recoveredIncarnation the incarnation that {@link BlockStore#stop} named, if its checkpoint
  *     and all its segments were found; otherwise 0, and blocks may be missing
+ * @param restoredBuffer whether the store took over the cache of that incarnation
  * @param problems missing disks and corrupt files, for the operator
  * @param mountPoints the mount point of each data directory; its own path if it is absent
  */
 public record RecoveryResult(
     ServerIdentity identity,
     long recoveredIncarnation,
+    boolean restoredBuffer,
     long blockCount,
     long storedBytes,
     Duration duration,

@@ -7,6 +7,8 @@ package io.faro.storage;
  * @param dirtyBytes buffer bytes that are not on disk yet
  * @param availableBytes the largest reservation that would succeed
  * @param diskBytesPerSecond the measured write bandwidth of all writable disks
+ * @param restoredBytes the cached blocks that were taken over from the previous process
+ * @param unverifiedRunCount the runs of that process that are still being verified
  */
 public record StorageStatistics(
     long bufferCapacityBytes,
@@ -21,4 +23,6 @@ public record StorageStatistics(
     long relocatedBytes,
     long memoryReadBytes,
     long diskReadBytes,
+    long restoredBytes,
+    int unverifiedRunCount,
     long dataLossCount) {}

@@ -2,6 +2,8 @@ package io.faro.storage;
 
 import io.faro.storage.file.ForwardingFileAccess;
 import io.faro.storage.file.LocalFileAccess;
+import io.faro.storage.file.LocalSharedMemory;
+import io.faro.storage.file.SharedMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Local files with faults that a test sets for each directory. */
 final class FaultyFileAccess extends ForwardingFileAccess {
@@ -33,6 +36,11 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   volatile long capacityBytes;
 
   volatile Runnable syncObserver = () -> {};
+
+  /** If set, the buffer is in a file there. */
+  volatile @Nullable Path bufferDirectory;
+
+  volatile @Nullable LocalSharedMemory sharedMemory;
 
   private record State(Fault fault, CompletableFuture<Void> ended) {}
 
@@ -126,6 +134,16 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   public Closeable lockDirectory(Path directory) throws IOException {
     check(directory, false);
     return super.lockDirectory(directory);
+  }
+
+  @Override
+  public @Nullable SharedMemory openSharedMemory(List<Path> dataDirectories, long bufferBytes)
+      throws IOException {
+    if (bufferDirectory == null) {
+      return null;
+    }
+    sharedMemory = new LocalSharedMemory(bufferDirectory, dataDirectories);
+    return sharedMemory;
   }
 
   private Fault check(Path directory, boolean writing) throws IOException {

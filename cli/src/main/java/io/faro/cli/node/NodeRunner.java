@@ -105,6 +105,11 @@ public final class NodeRunner implements NodeLifecycle {
   }
 
   @Override
+  public boolean isRestartExpected() {
+    return state != null && state.isRestartExpected();
+  }
+
+  @Override
   public void onUpgrade(String targetVersion) throws IOException {
     if (state == null) {
       LOG.warn("The upgrade expects version {}, but no supervisor will start it", targetVersion);

@@ -18,6 +18,8 @@ public record StateDirectory(Path path) {
   /** The environment variable that gives a supervised node the path. */
   public static final String ENVIRONMENT_VARIABLE = "FARO_STATE_DIRECTORY";
 
+  private static final String RESTART_FILE = "restart-expected";
+
   /** A file that holds one version. */
   public enum VersionFile {
     /** By the supervisor: the last version that is known to run. */
@@ -54,6 +56,19 @@ public record StateDirectory(Path path) {
 
   public boolean exists(VersionFile file) {
     return Files.exists(resolveFile(file));
+  }
+
+  /** Records whether the supervisor will start the node again after its next exit. */
+  void setRestartExpected(boolean expected) throws IOException {
+    if (expected) {
+      Files.write(path.resolve(RESTART_FILE), new byte[0]);
+    } else {
+      Files.deleteIfExists(path.resolve(RESTART_FILE));
+    }
+  }
+
+  public boolean isRestartExpected() {
+    return Files.exists(path.resolve(RESTART_FILE));
   }
 
   private Path resolveFile(VersionFile file) {

@@ -131,6 +131,7 @@ public final class Supervisor {
   /** Sends SIGTERM to the node, or SIGKILL if {@code force} is set, and never starts it again. */
   public synchronized void requestStop(boolean force) {
     stopping = true;
+    recordRestartExpected();
     findProcess().ifPresent(force ? Process::destroyForcibly : Process::destroy);
     notifyAll();
   }
@@ -176,6 +177,7 @@ public final class Supervisor {
     skipDelay = false;
     String version = versionSelector.selectVersion();
     state.delete(READY_VERSION);
+    recordRestartExpected();
     ProcessBuilder builder =
         new ProcessBuilder(launcher.buildCommand(version, archiveCache.getJvmOptions(version)))
             .redirectOutput(output)
@@ -187,6 +189,15 @@ public final class Supervisor {
     startListener.accept(process);
     LOG.info("{}: started version {} as process {}", state.path(), version, process.pid());
     return Optional.of(process);
+  }
+
+  /** A server keeps its buffer for the next process only if there will be one. */
+  private void recordRestartExpected() {
+    try {
+      state.setRestartExpected(!stopping);
+    } catch (IOException e) {
+      LOG.warn("{}: cannot record whether the node restarts: {}", state.path(), e.toString());
+    }
   }
 
   private boolean isStartDue() {

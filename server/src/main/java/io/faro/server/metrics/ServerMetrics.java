@@ -80,6 +80,10 @@ public final class ServerMetrics {
   private void addMemoryGauges() {
     addGauge("buffer_capacity_bytes", "Buffer size", s -> s.storage().bufferCapacityBytes());
     addGauge("buffer_used_bytes", "Dirty and cached bytes", s -> s.storage().bufferUsedBytes());
+    addGauge(
+        "unverified_runs",
+        "Cached runs of the previous process that are not verified yet",
+        s -> s.storage().unverifiedRunCount());
     addGauge("dirty_bytes", "Bytes that are not on disk yet", s -> s.storage().dirtyBytes());
     addGauge("stored_bytes", "Bytes in memory and on disk", s -> s.storage().storedBytes());
     addGauge("read_buffer_used_bytes", "Memory of reads", ServerStatus::readBufferUsedBytes);
@@ -120,6 +124,10 @@ public final class ServerMetrics {
     addCounter("relocated_bytes", "Bytes compacted or moved", s -> s.storage().relocatedBytes());
     addCounter("memory_read_bytes", "Bytes read from memory", s -> s.storage().memoryReadBytes());
     addCounter("disk_read_bytes", "Bytes read from disk", s -> s.storage().diskReadBytes());
+    addCounter(
+        "restored_bytes",
+        "Cached bytes taken over from the previous process",
+        s -> s.storage().restoredBytes());
     addCounter("data_losses", "Times that blocks were lost", s -> s.storage().dataLossCount());
   }
 

@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 
 /**
  * The off-heap buffer: dirty runs, and flushed runs as a cache in the remaining pages. Call it with
@@ -36,6 +37,7 @@ public final class RunBuffer {
   private final PagePool pool;
   private final Executor indexers;
   private final RunCache cache;
+  private BooleanSupplier reclaimer = () -> false;
   private long dirtyBytes;
 
   public RunBuffer(StoreContext context) {
@@ -53,6 +55,13 @@ public final class RunBuffer {
 
   public RunCache getCache() {
     return cache;
+  }
+
+  /**
+   * Sets what frees pages that belong to no run, before any eviction. It returns whether it did.
+   */
+  public void setReclaimer(BooleanSupplier reclaimer) {
+    this.reclaimer = reclaimer;
   }
 
   public long getDirtyBytes() {
@@ -155,6 +164,9 @@ public final class RunBuffer {
   /** Evicts flushed runs until {@code byteCount} more bytes fit, or none is left. */
   public void ensureCapacity(long byteCount) {
     while (!hasFreeBytes(byteCount)) {
+      if (reclaimer.getAsBoolean()) {
+        continue;
+      }
       Run victim = cache.findVictim();
       if (victim == null) {
         break;

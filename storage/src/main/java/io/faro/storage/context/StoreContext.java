@@ -21,6 +21,7 @@ public final class StoreContext {
   public final LongAdder relocatedBytes = new LongAdder();
   public final LongAdder memoryReadBytes = new LongAdder();
   public final LongAdder diskReadBytes = new LongAdder();
+  public final LongAdder restoredBytes = new LongAdder();
   public final LongAdder dataLossCount = new LongAdder();
   private final BlockStore.Listener listener;
 

@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every file operation of a store. Methods block and are thread-safe.
@@ -69,4 +70,13 @@ public interface FileAccess {
    * @throws DirectoryLockedException if another store holds the lock
    */
   Closeable lockDirectory(Path directory) throws IOException;
+
+  /**
+   * Creates this process's memory file, or returns null if buffers are configured to be private.
+   *
+   * @param dataDirectories identifies the server, whose processes can take over each other's files
+   * @throws IOException if there is no shared memory for {@code bufferBytes}
+   */
+  @Nullable SharedMemory openSharedMemory(List<Path> dataDirectories, long bufferBytes)
+      throws IOException;
 }

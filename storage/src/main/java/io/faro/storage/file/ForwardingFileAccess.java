@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The base of decorators, which override the operations that they change. */
 public abstract class ForwardingFileAccess implements FileAccess {
@@ -52,6 +53,12 @@ public abstract class ForwardingFileAccess implements FileAccess {
   @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     return delegate.lockDirectory(directory);
+  }
+
+  @Override
+  public @Nullable SharedMemory openSharedMemory(List<Path> dataDirectories, long bufferBytes)
+      throws IOException {
+    return delegate.openSharedMemory(dataDirectories, bufferBytes);
   }
 
   /** The base of the files that a decorator opens. */

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ public final class LocalFileAccess implements FileAccess {
   private static final int BOUNCE_BUFFER_BYTES = 1 << 20;
 
   private final boolean directIo;
+  private final @Nullable Path bufferDirectory;
   private final Set<Path> directIoDirectories = ConcurrentHashMap.newKeySet();
 
   /** Looking a file store up parses the mount table. */
@@ -48,7 +50,13 @@ public final class LocalFileAccess implements FileAccess {
 
   /** With {@code directIo}, segment data bypasses the page cache where the file system allows. */
   public LocalFileAccess(boolean directIo) {
+    this(directIo, null);
+  }
+
+  /** With a {@code bufferDirectory}, the buffer is in a file there. */
+  public LocalFileAccess(boolean directIo, @Nullable Path bufferDirectory) {
     this.directIo = directIo;
+    this.bufferDirectory = bufferDirectory;
   }
 
   @Override
@@ -129,6 +137,16 @@ public final class LocalFileAccess implements FileAccess {
       channel.close();
       throw e instanceof IOException failure ? failure : new DirectoryLockedException(directory);
     }
+  }
+
+  @Override
+  public @Nullable SharedMemory openSharedMemory(List<Path> dataDirectories, long bufferBytes)
+      throws IOException {
+    if (bufferDirectory == null) {
+      return null;
+    }
+    LocalSharedMemory.checkDirectory(bufferDirectory, bufferBytes);
+    return new LocalSharedMemory(bufferDirectory, dataDirectories);
   }
 
   private void createDirectory(Path directory) throws IOException {

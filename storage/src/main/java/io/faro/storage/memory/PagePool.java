@@ -1,14 +1,20 @@
 package io.faro.storage.memory;
 
+import io.faro.storage.file.SharedMemory;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Off-heap pages, in slabs that are allocated on first use. Thread-safe.
+ * Off-heap pages, in slabs that are allocated on first use: in shared memory while it has room, and
+ * otherwise in the process's own. Thread-safe.
  *
  * <p>The capacity only limits {@link #preallocate}. Callers enforce it when they admit data, so
  * that work which was already admitted never waits for a page.
@@ -16,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A page is free when its owner has freed it and every buffer that shares it is released.
  */
 public final class PagePool {
+  private static final Logger LOG = LoggerFactory.getLogger(PagePool.class);
   private static final int MAX_SLAB_BYTES = 32 << 20;
 
   /** Shared buffers retain at most this fraction of the capacity, however slow their readers. */
@@ -24,7 +31,14 @@ public final class PagePool {
   private final long capacityBytes;
   private final int pageShift;
   private final int slabShift;
+
+  /**
+   * Slab {@code i} is at that index of the shared memory. It is null while it is being allocated.
+   */
   private volatile ByteBuffer[] slabs = new ByteBuffer[0];
+
+  private volatile @Nullable SharedMemory sharedMemory;
+  private int firstPrivateSlabIndex = Integer.MAX_VALUE;
   private int[] freePages = new int[0];
   private int[] referenceCounts = new int[0];
   private int freePageCount;
@@ -45,7 +59,7 @@ public final class PagePool {
   }
 
   public synchronized long getUsedBytes() {
-    return (((long) slabs.length << slabShift) - freePageCount) << pageShift;
+    return (((long) (slabs.length - pendingSlabCount) << slabShift) - freePageCount) << pageShift;
   }
 
   /**
@@ -53,27 +67,64 @@ public final class PagePool {
    * milliseconds, so call this with no lock held.
    */
   public void preallocate(long byteCount) {
+    int slabIndex;
     synchronized (this) {
-      long spareBytes = ((long) freePageCount << pageShift) + pendingSlabCount * getSlabBytes();
+      long spareBytes =
+          ((long) freePageCount << pageShift) + (long) pendingSlabCount * getSlabBytes();
       if (spareBytes >= byteCount + getSlabBytes() / 2
-          || (slabs.length + pendingSlabCount) * getSlabBytes() >= capacityBytes) {
+          || (long) slabs.length * getSlabBytes() >= capacityBytes) {
         return;
       }
-      pendingSlabCount++;
+      slabIndex = reserveSlabIndex();
     }
-    try {
-      addSlab(ByteBuffer.allocateDirect((int) getSlabBytes()));
-    } finally {
-      synchronized (this) {
-        pendingSlabCount--;
+    addSlab(slabIndex);
+  }
+
+  /** Takes later slabs from {@code memory}. Call it before the first allocation. */
+  public void setSharedMemory(SharedMemory memory) {
+    sharedMemory = memory;
+  }
+
+  /** Fills an empty pool with the slabs of an earlier process, and returns each run's pages. */
+  public synchronized List<PagedBytes> inherit(
+      List<ByteBuffer> inheritedSlabs, List<int[]> pagesOfRuns) {
+    slabs = inheritedSlabs.toArray(ByteBuffer[]::new);
+    freePages = new int[slabs.length << slabShift];
+    referenceCounts = new int[freePages.length];
+    for (int[] pages : pagesOfRuns) {
+      for (int page : pages) {
+        referenceCounts[page] = 1;
       }
     }
+    for (int page = freePages.length - 1; page >= 0; page--) {
+      if (referenceCounts[page] == 0) {
+        freePages[freePageCount++] = page;
+      }
+    }
+    return pagesOfRuns.stream().map(pages -> new PagedBytes(this, pages)).toList();
+  }
+
+  /** Returns how many of the first slabs are in shared memory. */
+  public synchronized int getSharedSlabCount() {
+    int count = 0;
+    while (count < Math.min(slabs.length, firstPrivateSlabIndex) && slabs[count] != null) {
+      count++;
+    }
+    return count;
+  }
+
+  public boolean areInFirstSlabs(int[] pages, int slabCount) {
+    return Arrays.stream(pages).allMatch(page -> page >>> slabShift < slabCount);
+  }
+
+  public int getSlabBytes() {
+    return 1 << (slabShift + pageShift);
   }
 
   /** Adds slabs until {@code byteCount} bytes are free. */
   public synchronized void ensureFree(long byteCount) {
     while ((long) freePageCount << pageShift < byteCount) {
-      addSlab(ByteBuffer.allocateDirect((int) getSlabBytes()));
+      addSlab(reserveSlabIndex());
     }
   }
 
@@ -156,22 +207,47 @@ public final class PagePool {
     }
   }
 
-  private long getSlabBytes() {
-    return 1L << (slabShift + pageShift);
+  private int reserveSlabIndex() {
+    pendingSlabCount++;
+    slabs = Arrays.copyOf(slabs, slabs.length + 1);
+    return slabs.length - 1;
   }
 
-  private synchronized void addSlab(ByteBuffer slab) {
-    int firstPage = slabs.length << slabShift;
-    int endPage = firstPage + (1 << slabShift);
-    if (endPage > freePages.length) {
-      freePages = Arrays.copyOf(freePages, Math.max(endPage, 2 * freePages.length));
-      referenceCounts = Arrays.copyOf(referenceCounts, freePages.length);
+  private void addSlab(int slabIndex) {
+    ByteBuffer slab = allocateSlab(slabIndex);
+    synchronized (this) {
+      int firstPage = slabIndex << slabShift;
+      int endPage = firstPage + (1 << slabShift);
+      if (endPage > freePages.length) {
+        freePages = Arrays.copyOf(freePages, Math.max(endPage, 2 * freePages.length));
+        referenceCounts = Arrays.copyOf(referenceCounts, freePages.length);
+      }
+      for (int page = endPage - 1; page >= firstPage; page--) {
+        freePages[freePageCount++] = page;
+      }
+      ByteBuffer[] updatedSlabs = slabs.clone();
+      updatedSlabs[slabIndex] = slab;
+      slabs = updatedSlabs;
+      pendingSlabCount--;
     }
-    for (int page = endPage - 1; page >= firstPage; page--) {
-      freePages[freePageCount++] = page;
+  }
+
+  private ByteBuffer allocateSlab(int slabIndex) {
+    SharedMemory memory = sharedMemory;
+    if (memory != null) {
+      try {
+        return memory.allocate((long) slabIndex * getSlabBytes(), getSlabBytes());
+      } catch (IOException e) {
+        sharedMemory = null;
+        LOG.warn(
+            "Only {} bytes of the buffer will survive a restart: {}",
+            (long) slabIndex * getSlabBytes(),
+            e.toString());
+      }
     }
-    ByteBuffer[] grownSlabs = Arrays.copyOf(slabs, slabs.length + 1);
-    grownSlabs[slabs.length] = slab;
-    slabs = grownSlabs;
+    synchronized (this) {
+      firstPrivateSlabIndex = Math.min(firstPrivateSlabIndex, slabIndex);
+    }
+    return ByteBuffer.allocateDirect(getSlabBytes());
   }
 }

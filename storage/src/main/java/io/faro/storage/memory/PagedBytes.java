@@ -25,6 +25,18 @@ public final class PagedBytes {
     this.pageMask = pool.getPageBytes() - 1;
   }
 
+  /** Takes over {@code allocatedPages}, which count as full. */
+  PagedBytes(PagePool pool, int[] allocatedPages) {
+    this(pool);
+    this.pages = allocatedPages;
+    this.pageCount = allocatedPages.length;
+    this.size = pageCount << pageShift;
+  }
+
+  public int[] listPages() {
+    return Arrays.copyOf(pages, pageCount);
+  }
+
   /** Adds {@code byteCount} uninitialized bytes and returns their offset. */
   public int extend(int byteCount) {
     int offset = size;

@@ -16,6 +16,7 @@ import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.format.Checkpoint.Watermark;
 import io.faro.storage.format.RunDescriptor;
+import io.faro.storage.handoff.BufferHandoff;
 import io.faro.storage.recovery.DiskRecovery.FoundRun;
 import io.faro.storage.write.Checkpointer;
 import java.nio.file.Path;
@@ -38,6 +39,7 @@ public final class Recovery {
   private final DiskSet disks;
   private final SegmentTable segments;
   private final Checkpointer checkpointer;
+  private final BufferHandoff handoff;
   private boolean adding;
 
   public Recovery(
@@ -45,12 +47,14 @@ public final class Recovery {
       Catalog catalog,
       DiskSet disks,
       SegmentTable segments,
-      Checkpointer checkpointer) {
+      Checkpointer checkpointer,
+      BufferHandoff handoff) {
     this.context = context;
     this.catalog = catalog;
     this.disks = disks;
     this.segments = segments;
     this.checkpointer = checkpointer;
+    this.handoff = handoff;
   }
 
   /** Call it with the store lock held. */
@@ -125,16 +129,21 @@ public final class Recovery {
     ServerIdentity identity = disks.getIdentity();
     Map<Path, Path> mountPoints = new TreeMap<>();
     disks.getDisks().forEach(disk -> mountPoints.put(disk.directory, disk.getMountPoint()));
+    long stoppedIncarnation = getStoppedIncarnation(found);
+    CompletableFuture<Boolean> restored = handoff.restore(stoppedIncarnation);
     // A store whose disks are all full or read-only still starts, and serves reads.
     return disks
         .writeIdentities()
         .exceptionally(failure -> null)
+        .thenCompose(ignored -> restored)
         .thenCompose(ignored -> context.lock.call(() -> checkpointer.tryWrite(0)))
-        .thenApply(
-            ignored ->
+        .thenCombine(
+            restored,
+            (ignored, restoredBuffer) ->
                 new RecoveryResult(
                     identity,
-                    getStoppedIncarnation(found),
+                    stoppedIncarnation,
+                    restoredBuffer,
                     blockCount,
                     storedBytes,
                     Duration.ofNanos(context.platform.getNanoTime() - startNanos),

@@ -1,6 +1,7 @@
 package io.faro.testing.support;
 
 import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.SharedMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,10 +36,12 @@ public final class SimulatedDisks {
   }
 
   private final RandomGenerator random;
+  private final SimulatedSharedMemory sharedMemory;
   private final SortedMap<Path, Directory> directories = new TreeMap<>();
 
   public SimulatedDisks(RandomGenerator random) {
     this.random = random;
+    this.sharedMemory = new SimulatedSharedMemory(random);
   }
 
   /** Returns the disks as one process sees them. */
@@ -50,7 +53,12 @@ public final class SimulatedDisks {
     getDirectory(directory).condition = condition;
   }
 
+  public SimulatedSharedMemory getSharedMemory() {
+    return sharedMemory;
+  }
+
   public void losePower() {
+    sharedMemory.clear();
     double survivalProbability = List.of(0.0, 0.5, 0.95).get(random.nextInt(3));
     for (Directory directory : directories.values()) {
       directory.files.clear();
@@ -200,6 +208,11 @@ public final class SimulatedDisks {
     public Closeable lockDirectory(Path directory) throws IOException {
       getDirectory(directory).checkReadable();
       return () -> {};
+    }
+
+    @Override
+    public SharedMemory openSharedMemory(List<Path> dataDirectories, long bufferBytes) {
+      return sharedMemory.open(stepListener);
     }
 
     private Directory startStep(String operation, Path path, Directory directory)

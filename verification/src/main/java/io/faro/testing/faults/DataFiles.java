@@ -48,7 +48,7 @@ final class DataFiles {
     }
   }
 
-  private static void flipBitsOfFile(Path path, Random random) throws IOException {
+  static void flipBitsOfFile(Path path, Random random) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
       for (long start = 0; start < file.length(); start += BYTES_PER_FLIPPED_BIT) {
         long position =

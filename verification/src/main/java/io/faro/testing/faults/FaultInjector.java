@@ -16,6 +16,7 @@ import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
@@ -87,6 +88,8 @@ final class FaultInjector {
       case POWER_LOSS -> restartNodes(domain, Stop.POWER_LOSS);
       case PAUSE -> pauseNode(server);
       case RESTART -> restartNodes(domain, Stop.PLANNED);
+      case CRASH_IN_BUFFER_HANDOFF -> crashInBufferHandoff(server);
+      case BUFFER_BIT_FLIPS -> flipBufferBits(server);
       case PARTITION -> partitionNode(server, NetworkFault.Type.BLOCK_BOTH, List.of());
       case PARTITION_OUTBOUND -> partitionNode(server, NetworkFault.Type.BLOCK_SENT, List.of());
       case PARTITION_INBOUND -> partitionNode(server, NetworkFault.Type.BLOCK_RECEIVED, List.of());
@@ -138,6 +141,32 @@ final class FaultInjector {
       sleepUpTo(maxFaultMillis / nodes.size());
       node.release();
     }
+  }
+
+  private void crashInBufferHandoff(LocalNode server) throws Exception {
+    BufferFiles buffer = BufferFiles.of(server);
+    if (random.nextBoolean()) {
+      server.hold();
+      server.sendSignal("TERM");
+      sleepUpTo(100);
+    } else {
+      control.stopNodes(List.of(server), Stop.PLANNED);
+      server.release();
+      sleepUpTo(1500);
+    }
+    Stop stop = drawElement(List.of(Stop.KILL, Stop.POWER_LOSS));
+    control.stopNodes(List.of(server), stop);
+    if (stop == Stop.POWER_LOSS) {
+      buffer.delete();
+    }
+    server.release();
+  }
+
+  private void flipBufferBits(LocalNode server) throws Exception {
+    BufferFiles buffer = BufferFiles.of(server);
+    control.stopNodes(List.of(server), Stop.PLANNED);
+    buffer.flipBits(random);
+    server.release();
   }
 
   private void pauseNode(LocalNode node) throws Exception {
@@ -236,7 +265,15 @@ final class FaultInjector {
   }
 
   private void flipBits(List<LocalNode> servers) throws Exception {
+    List<BufferFiles> buffers = new ArrayList<>();
+    for (LocalNode server : servers) {
+      buffers.add(BufferFiles.of(server));
+    }
     stopForDamage(servers, Stop.PLANNED);
+    // A surviving buffer would hide the damage from the reads.
+    for (BufferFiles buffer : buffers) {
+      buffer.delete();
+    }
     for (LocalNode server : servers) {
       DataFiles.flipBits(server, random);
       server.release();

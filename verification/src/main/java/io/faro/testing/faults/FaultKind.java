@@ -21,6 +21,10 @@ enum FaultKind {
   POWER_LOSS(MASKED),
   PAUSE(MASKED),
   RESTART(MASKED),
+  /** A kill or power loss at a random time of a planned stop, or of the start that follows it. */
+  CRASH_IN_BUFFER_HANDOFF(MASKED),
+  /** Bits of the buffer flip between a planned stop and the next start. */
+  BUFFER_BIT_FLIPS(MASKED),
   PARTITION(MASKED),
   /** The server receives, but nothing that it sends arrives. */
   PARTITION_OUTBOUND(MASKED),

@@ -4,6 +4,7 @@ import io.faro.testing.history.Impact;
 import io.faro.testing.support.Scheduler;
 import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.testing.support.SimulatedProcess;
+import io.faro.testing.support.SimulatedSharedMemory;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.ReleaseLockRequest;
@@ -55,6 +56,7 @@ final class SimulatedFaults {
         new Kind("erased-disks", Impact.ONE_COPY_ERASED, this::eraseDisks),
         new Kind("old-disks", Impact.ONE_COPY_ERASED, this::rollBackDisks),
         new Kind("flipped-bits", Impact.ONE_COPY_CORRUPTED, this::flipBits),
+        new Kind("damaged-buffer", Impact.MASKED, this::damageBuffer),
         new Kind("full-disk", Impact.MASKED, server -> breakDisk(server, Condition.FULL)),
         new Kind("read-only-disk", Impact.MASKED, s -> breakDisk(s, Condition.WRITES_FAIL)),
         new Kind("failed-disk", Impact.MASKED, s -> breakDisk(s, Condition.ALL_FAILS)),
@@ -147,7 +149,24 @@ final class SimulatedFaults {
     server.setRestartDelay(Duration.ofSeconds(1));
     String suffix = cluster.draw(List.of("", ".segment", ".segment"));
     int count = 1 + cluster.random.nextInt(60);
-    server.runAfterNextExit(() -> server.getDisks().flipBits(count, suffix));
+    server.runAfterNextExit(
+        () -> {
+          server.getDisks().flipBits(count, suffix);
+          // A surviving buffer would hide the damage from the reads.
+          server.getDisks().getSharedMemory().clear();
+        });
+    cluster.stopServer(server);
+  }
+
+  /** Flips bits of the buffer during a restart, before which the shared memory may be full. */
+  private void damageBuffer(SimulatedServer server) {
+    SimulatedSharedMemory memory = server.getDisks().getSharedMemory();
+    memory.setFull(cluster.random.nextInt(3) == 0);
+    scheduler.runFor(cluster.drawDuration(20));
+    memory.setFull(false);
+    int count = 1 + cluster.random.nextInt(60);
+    server.setRestartDelay(Duration.ofSeconds(1));
+    server.runAfterNextExit(() -> memory.flipBits(count));
     cluster.stopServer(server);
   }
 

@@ -4,6 +4,9 @@ import io.faro.core.Address;
 import io.faro.server.ServerSettings;
 import io.faro.server.ShuffleServer;
 import io.faro.server.Termination;
+import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.ForwardingFileAccess;
+import io.faro.storage.file.SharedMemory;
 import io.faro.testing.support.Scheduler;
 import io.faro.testing.support.SimulatedDisks;
 import io.faro.testing.support.SimulatedNetwork;
@@ -32,6 +35,8 @@ final class SimulatedServer {
   private @Nullable Runnable afterNextExit;
   private long stepCount;
   private long crashStep = -1;
+  private Runnable crashAction = this::losePower;
+  private boolean handoffSupported = true;
   private int plannedStopCount;
   private boolean removed;
   private boolean addressChangePending;
@@ -109,7 +114,18 @@ final class SimulatedServer {
 
   /** Cuts the power just before step {@code step} of {@link #getStepCount}; -1 cancels it. */
   void losePowerAtStep(long step) {
+    failAtStep(step, this::losePower);
+  }
+
+  /** Runs {@code fault} just before step {@code step} of {@link #getStepCount}. */
+  void failAtStep(long step, Runnable fault) {
     crashStep = step;
+    crashAction = fault;
+  }
+
+  /** Sets whether later processes use shared memory, which those of 0.1.0 do not. */
+  void setHandoffSupported(boolean supported) {
+    handoffSupported = supported;
   }
 
   /** Makes the next process listen on another port. */
@@ -162,7 +178,7 @@ final class SimulatedServer {
             settings,
             newProcess,
             network.attach(newProcess),
-            disks.newFileAccess((operation, path) -> beforeStep(newProcess, operation, path)),
+            newFileAccess(newProcess),
             () -> keyRing);
     server
         .thenCompose(ShuffleServer::getTerminationFuture)
@@ -174,6 +190,19 @@ final class SimulatedServer {
               }
             });
     return newProcess;
+  }
+
+  private FileAccess newFileAccess(SimulatedProcess owner) {
+    FileAccess files = disks.newFileAccess((operation, path) -> beforeStep(owner, operation, path));
+    return handoffSupported
+        ? files
+        : new ForwardingFileAccess(files) {
+          @Override
+          public @Nullable SharedMemory openSharedMemory(
+              List<Path> dataDirectories, long bufferBytes) {
+            return null;
+          }
+        };
   }
 
   private void onTermination(@Nullable Termination termination, @Nullable Throwable failure) {
@@ -230,8 +259,8 @@ final class SimulatedServer {
 
   private void beforeStep(SimulatedProcess caller, String operation, Path path) {
     if (caller.isAlive() && stepCount++ == crashStep) {
-      LOG.info("FAULT: power loss before {} of {}", operation, path);
-      losePower();
+      LOG.info("FAULT: before {} of {}", operation, path);
+      crashAction.run();
     }
     if (!caller.isAlive()) {
       throw new SimulatedProcess.KilledError();

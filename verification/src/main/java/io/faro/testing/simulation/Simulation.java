@@ -12,6 +12,7 @@ import io.faro.testing.support.SimulationLog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -78,6 +79,30 @@ public final class Simulation {
     server.losePowerAtStep(crashStep);
     Kind kind = new Kind("power-loss-at-step", Impact.OUTAGE, simulation::runRestartCycle);
     return simulation.run(load -> simulation.injectFault(load, kind, server));
+  }
+
+  /**
+   * Runs jobs while the first server restarts, with {@code fault} before step {@code step} of that
+   * restart. The result's step count is that of the restart.
+   */
+  public static Result runHandoffFault(long seed, HandoffFault fault, long step) {
+    Simulation simulation = new Simulation(seed, 3, List.of(""));
+    SimulatedCluster cluster = simulation.cluster;
+    AtomicLong stepCount = new AtomicLong();
+    Kind kind =
+        new Kind(
+            "handoff-fault",
+            Impact.MASKED,
+            server -> stepCount.set(fault.injectIntoRestart(cluster, server, step)));
+    Result result =
+        simulation.run(load -> simulation.injectFault(load, kind, cluster.getServers().get(0)));
+    return new Result(
+        result.problems,
+        result.history,
+        result.traceHash,
+        result.eventCount,
+        stepCount.get(),
+        result.checkedBlockCount);
   }
 
   private Result run(Consumer<SimulatedLoad> script) {
@@ -157,6 +182,9 @@ public final class Simulation {
     cluster.pollUntilClear(
         () -> {
           for (SimulatedServer server : cluster.getServers()) {
+            if (server.getDisks().getSharedMemory().getFileCount() > 1) {
+              return server.getName() + " keeps the buffer of an earlier process";
+            }
             long segmentBytes = server.getDisks().computeUsedBytes(".segment");
             if (segmentBytes > 0) {
               return server.getName() + " keeps " + segmentBytes + " bytes of segments";

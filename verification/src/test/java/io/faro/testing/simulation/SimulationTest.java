@@ -6,11 +6,14 @@ import io.faro.testing.history.Event;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A quick subset of {@code faro-bench simulation}. */
 class SimulationTest extends SimulationTestBase {
   private static final int SEED_COUNT = 120;
   private static final int CRASH_STEP_STRIDE = 5;
+  private static final int HANDOFF_STEP_COUNT = 40;
 
   @Test
   void keepsEveryPromiseUnderRandomFaults() {
@@ -34,6 +37,23 @@ class SimulationTest extends SimulationTestBase {
         .forEach(
             step ->
                 assertThat(Simulation.runCrashAtStep(1, step).problems())
+                    .as("step %d", step)
+                    .isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void survivesAFaultAtEachStepOfTheBufferHandoff(HandoffFault fault) {
+    Simulation.Result undisturbed = Simulation.runHandoffFault(1, HandoffFault.NONE, 0);
+    assertThat(undisturbed.problems()).isEmpty();
+
+    // The earlier steps are flushes. The handoff follows the stop's checkpoint.
+    LongStream.range(
+            Math.max(0, undisturbed.stepCount() - HANDOFF_STEP_COUNT), undisturbed.stepCount() + 1)
+        .parallel()
+        .forEach(
+            step ->
+                assertThat(Simulation.runHandoffFault(1, fault, step).problems())
                     .as("step %d", step)
                     .isEmpty());
   }
