@@ -45,7 +45,9 @@ final class RecordedAttempt {
     this.client = context.clients().get(random.nextInt(context.clients().size()));
     this.startMillis = context.getTimeMillis();
     this.writer = client.client().newWriter(handle, id.attemptId());
-    this.lengths = new long[handle.getPartitionCount()];
+    // Unrelated to the real size, so that the attempts of one shuffle select different groups.
+ writer.expectBytes(1L << random.nextInt(30));
+ this.lengths = new long[handle.getPartitionCount()];
     for (int partition = 0; partition < lengths.length; partition++) {
       if (random.nextDouble() >= EMPTY_PARTITION_PROBABILITY) {
         lengths[partition] = data.getLength(id.mapIndex(), partition);

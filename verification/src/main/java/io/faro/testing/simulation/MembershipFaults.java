@@ -34,7 +34,8 @@ final class MembershipFaults {
         new Kind("upgrade-at-new-addresses", Impact.MASKED, server -> changeAllAddresses()),
         new Kind("dead-server", Impact.MASKED, this::killUntilRepaired),
         new Kind("replaced-server", Impact.ONE_COPY_ERASED, this::replaceServer),
-        new Kind("erased-rack", Impact.ONE_COPY_ERASED, this::eraseRack),
+        new Kind("rack-power-loss", Impact.MASKED, this::losePowerInRack),
+ new Kind("erased-rack", Impact.ONE_COPY_ERASED, this::eraseRack),
         new Kind("erased-after-join", Impact.ONE_COPY_ERASED, this::eraseAfterJoin),
         new Kind("erased-during-stop", Impact.ONE_COPY_ERASED_IN_OUTAGE, this::eraseDuringStop));
   }
@@ -47,7 +48,7 @@ final class MembershipFaults {
   }
 
   /** Adds a server to its rack, and then decommissions and removes {@code server}. */
-  private void decommissionServer(SimulatedServer server) {
+  void decommissionServer(SimulatedServer server) {
     cluster.addServer(server.getRack());
     cluster.waitUntilHealthy();
     DecommissionServerRequest request =
@@ -105,16 +106,23 @@ final class MembershipFaults {
         RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
   }
 
-  /** Erases the rack of {@code target}, or only that server if no other rack can hold a copy. */
-  private void eraseRack(SimulatedServer target) {
-    List<SimulatedServer> rack =
-        cluster.getServers().stream()
-            .filter(server -> server.getRack().equals(target.getRack()))
-            .toList();
+private void losePowerInRack(SimulatedServer target) {
     Duration restartDelay = cluster.drawDuration(60);
-    boolean protectedRack =
-        !target.getRack().isEmpty() && rack.size() < cluster.getServers().size();
-    (protectedRack ? rack : List.of(target)).forEach(server -> server.erase(restartDelay));
+    for (SimulatedServer server : listFailureDomain(target)) {
+      server.setRestartDelay(restartDelay);
+      server.losePower();
+    }
+  }
+
+  private void eraseRack(SimulatedServer target) {
+    Duration restartDelay = cluster.drawDuration(60);
+    listFailureDomain(target).forEach(server -> server.erase(restartDelay));
+  }
+
+  /** Returns the rack of {@code target}, or only that server if no other rack can hold a copy. */
+  private List<SimulatedServer> listFailureDomain(SimulatedServer target) {
+    List<SimulatedServer> rack = cluster.getServers().stream().filter(server -> server.getRack().equals(target.getRack())).toList();
+    return target.getRack().isEmpty() || rack.size() == cluster.getServers().size() ? List.of(target) : rack;
   }
 
   /** After a repair, adds a server and erases one that it may have displaced as a candidate. */
