@@ -42,3 +42,29 @@ repair epoch rises at its registration, a few milliseconds before it serves, and
 that interval skips it for the next candidate. That is the probable cause, read from the code. The blocks
 then still have two copies, so the system is unchanged. The test keeps its assertions, and now publishes
 the cluster map only after the server is ready.
+
+## A join displaces a holder
+
+Only the first server of each domain is among the leading candidates. A server that joins can therefore move a holder from the second
+position to the 21st. That holder was meant to make two copies on watched servers, but skipped it if any earlier pass had succeeded. When it
+was then erased, nobody noticed, and the status showed no under-replicated bytes.
+
+Resetting the displaced holder's state would fix that run, but not one in which it is erased or stopped before it has copied. Now every holder
+checks a group when any server ceases to be watched. A join thus costs as many index comparisons as a loss, without the flush.
+
+A first test with 100 random lists passed on the faulty code. A holder is in front because its hash is low, so a new server rarely displaces
+it. The test now selects the lists in which that happens.
+
+One interval remains. A writer whose map predates the join, by at most 5 s, can write to the displaced server. That server copies the blocks
+250 ms later. If it is erased before it has, the other holder keeps one copy without knowing.
+
+## The status of a server that cannot check
+
+A stopped server keeps its last report of zero bytes, although a loss elsewhere may have left it with the only copies. The coordinator now
+counts all that a server stores until it reports under the map of the last failure. A separate flag alone would have left older commands
+and the alert at zero.
+
+## Counting the copies
+
+The simulation used to wait for the status, and relied on a later fault to expose a missing copy. It now lists every server's index whenever the
+status says that repair has finished, also while a server is dead or stopped, and requires an independent pair for each committed block.

@@ -1,0 +1,43 @@
+# Racks beside upgrade domains
+
+## Problem
+
+The cluster map carried upgrade domains only, and the first 20 servers get one domain each. With three racks of at most 20
+servers, a review killed one rack and 17 of 20 shuffles lost data. With 400 servers in 10 racks, 6 to 11% of the groups had
+both copies in one rack. The simulation declared no racks, so it could not notice.
+
+## Options
+
+Only the last was built.
+
+| Option | Problem |
+|---|---|
+| Make each rack part of one domain | It needs no client change. But three racks give three domains, so a wave takes a third of the fleet or the replicas are only a few waves apart. Existing clusters would change their domains under stored blocks. |
+| Interleave racks in the candidate order | The order is part of the format. A holder of 0.1.0 would believe that it is watched while a newer peer, with another order, does not watch it. |
+| Keep the order, and skip the candidates that do not fit | Writers go deeper into the list, so the watched prefix must grow. |
+
+One predicate, `Member.isIndependentOf`, now decides for the planner, the writer and repair. The watched prefix counts at most 8
+of its 12 servers in one rack, so it always contains a partner. It is a superset of the prefix of 0.1.0.
+
+The map carries a 32-bit hash of the rack, because it is part of every shuffle handle. A collision merges two racks, which is
+safe. The coordinator publishes hashes only while two racks are declared. Otherwise the last server without a rack would take
+a copy of everything while the option is rolled out to a cluster of one rack.
+
+## When only one rack is reachable
+
+Two memory copies in that rack would be faster. But no server would know that they need a third when the other rack returns, and a
+writer with an old map would keep writing such pairs after any check. The writer therefore uses the single disk copy, whose mark
+already survives crashes and starts a repair. The cost is disk durability's latency while one of two racks is down.
+
+Repair does put the second copy in the same rack while no other is live. It needs no mark for that: each holder sees in the map when
+a second rack becomes available, and checks the group again.
+
+## What remains
+
+Clients of 0.1.0 ignore racks. Servers could check every group that such a client appends to, but those groups would be pending
+all the time, and a wave waits for zero pending bytes. That was not built.
+
+## Result
+
+Before the change, each of the five rack layouts of `MembershipChangeTest` left both copies of a block in one rack, or lost
+data. They pass now. The cost in throughput was not measured; without racks the placement is unchanged.
