@@ -37,6 +37,10 @@ a second rack becomes available, and checks the group again.
 Clients of 0.1.0 ignore racks. Servers could check every group that such a client appends to, but those groups would be pending
 all the time, and a wave waits for zero pending bytes. That was not built.
 
+When a rack loses power, a writer can meet several silent servers in turn. In 2,500 simulated runs with that fault among the
+draws, two exceeded the 5 s limits: 5.2 s for a job, and 7.1 s for a write when 17 of 21 servers were in the rack. Those limits are promised
+for one server, so the simulation counts this fault as an outage of several domains.
+
 ## Result
 
 Before the change, each of the five rack layouts of `MembershipChangeTest` left both copies of a block in one rack, or lost

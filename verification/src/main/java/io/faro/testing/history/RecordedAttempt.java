@@ -46,8 +46,8 @@ final class RecordedAttempt {
     this.startMillis = context.getTimeMillis();
     this.writer = client.client().newWriter(handle, id.attemptId());
     // Unrelated to the real size, so that the attempts of one shuffle select different groups.
- writer.expectBytes(1L << random.nextInt(30));
- this.lengths = new long[handle.getPartitionCount()];
+    writer.expectBytes(1L << random.nextInt(30));
+    this.lengths = new long[handle.getPartitionCount()];
     for (int partition = 0; partition < lengths.length; partition++) {
       if (random.nextDouble() >= EMPTY_PARTITION_PROBABILITY) {
         lengths[partition] = data.getLength(id.mapIndex(), partition);

@@ -34,8 +34,8 @@ final class MembershipFaults {
         new Kind("upgrade-at-new-addresses", Impact.MASKED, server -> changeAllAddresses()),
         new Kind("dead-server", Impact.MASKED, this::killUntilRepaired),
         new Kind("replaced-server", Impact.ONE_COPY_ERASED, this::replaceServer),
-        new Kind("rack-power-loss", Impact.MASKED, this::losePowerInRack),
- new Kind("erased-rack", Impact.ONE_COPY_ERASED, this::eraseRack),
+        new Kind("rack-power-loss", Impact.OUTAGE, this::losePowerInRack),
+        new Kind("erased-rack", Impact.ONE_COPY_ERASED, this::eraseRack),
         new Kind("erased-after-join", Impact.ONE_COPY_ERASED, this::eraseAfterJoin),
         new Kind("erased-during-stop", Impact.ONE_COPY_ERASED_IN_OUTAGE, this::eraseDuringStop));
   }
@@ -106,7 +106,7 @@ final class MembershipFaults {
         RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
   }
 
-private void losePowerInRack(SimulatedServer target) {
+  private void losePowerInRack(SimulatedServer target) {
     Duration restartDelay = cluster.drawDuration(60);
     for (SimulatedServer server : listFailureDomain(target)) {
       server.setRestartDelay(restartDelay);
@@ -121,8 +121,13 @@ private void losePowerInRack(SimulatedServer target) {
 
   /** Returns the rack of {@code target}, or only that server if no other rack can hold a copy. */
   private List<SimulatedServer> listFailureDomain(SimulatedServer target) {
-    List<SimulatedServer> rack = cluster.getServers().stream().filter(server -> server.getRack().equals(target.getRack())).toList();
-    return target.getRack().isEmpty() || rack.size() == cluster.getServers().size() ? List.of(target) : rack;
+    List<SimulatedServer> rack =
+        cluster.getServers().stream()
+            .filter(server -> server.getRack().equals(target.getRack()))
+            .toList();
+    return target.getRack().isEmpty() || rack.size() == cluster.getServers().size()
+        ? List.of(target)
+        : rack;
   }
 
   /** After a repair, adds a server and erases one that it may have displaced as a candidate. */

@@ -214,7 +214,9 @@ final class SimulatedLoad {
         new ShuffleSpec(
             nextShuffleId++,
             partitionCount,
-            1L << random.nextInt(40), durabilities.get(applicationIndex), random.nextBoolean() ? spec.mapCount() : 0);
+            1L << random.nextInt(40),
+            durabilities.get(applicationIndex),
+            random.nextBoolean() ? spec.mapCount() : 0);
     JobContext context = contexts.get(jobCount % contexts.size());
     String name = "job" + jobCount++;
     RecordedJob job = new RecordedJob(context, name, spec, shuffle, nextAttemptId);

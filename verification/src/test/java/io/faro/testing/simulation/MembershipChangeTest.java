@@ -136,13 +136,16 @@ class MembershipChangeTest extends SimulationTestBase {
     SimulatedCluster cluster = startCluster(Topology.withoutRacks(3));
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
     Shuffle shuffle = driver.writeShuffle(driver.registerApplication(cluster), 0, "text");
-    MembershipFaults faults = new MembershipFaults(cluster, new RepairMonitor(cluster, List::of), new SimulatedUpgrade(cluster));
+    MembershipFaults faults =
+        new MembershipFaults(
+            cluster, new RepairMonitor(cluster, List::of), new SimulatedUpgrade(cluster));
     cluster.getServers().forEach(faults::decommissionServer);
 
     assertThat(new SimulatedClient(cluster, "executor").readShuffle(shuffle)).isEqualTo("text");
   }
 
-  @Test void readWaitsForServersThatRecoveredCoordinatorsDoNotKnow() {
+  @Test
+  void readWaitsForServersThatRecoveredCoordinatorsDoNotKnow() {
     SimulatedCluster cluster = startCluster(Topology.withoutRacks(1));
     StateSnapshot oldCopy = cluster.coordinators.takeSnapshot();
     List<SimulatedServer> laterServers = List.of(cluster.addServer(), cluster.addServer());
