@@ -365,7 +365,8 @@ class ClientReadTest extends ClientTestBase {
     DataUnavailableException failure =
         awaitFailure(read.result, Duration.ofSeconds(120), DataUnavailableException.class);
 
-    assertThat(failure).hasMessageContainingAll("partition 0, 1, 2", "attempt 0", "server 1");
+    assertThat(failure)
+        .hasMessageContainingAll("partition 0, 1, 2", "attempt 0", "server at server1:1");
     assertThat(servers.subList(1, 60)).allMatch(server -> server.locateCount > 0);
   }
 

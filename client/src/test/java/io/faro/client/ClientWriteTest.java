@@ -274,7 +274,8 @@ class ClientWriteTest extends ClientTestBase {
     getServer(2).stop();
 
     assertThat(awaitFailure(startAttempt(7, 100), Duration.ofSeconds(7), FaroException.class))
-        .hasMessageContainingAll("attempt 7", "refuses the application's credential", "server 1");
+        .hasMessageContainingAll(
+            "attempt 7", "refuses the application's credential", "server at server1:1");
   }
 
   @Test
@@ -299,7 +300,8 @@ class ClientWriteTest extends ClientTestBase {
     assertThat(commit).isNotDone();
 
     assertThat(awaitFailure(commit, Duration.ofSeconds(10), FaroException.class))
-        .hasMessageContainingAll("attempt 7", "shuffle 9", "server 1", "connection refused");
+        .hasMessageContainingAll(
+            "attempt 7", "shuffle 9", "server at server1:1", "connection refused");
   }
 
   @Test

@@ -82,7 +82,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   @Override
   public CompletableFuture<Void> onRegistered(RegisterServerResponse response) {
     ServerIdentity assigned = new ServerIdentity(response.getClusterId(), response.getServerId());
-    LOG.info("Registered as server {} of cluster {}", assigned.serverId(), assigned.clusterId());
+    LOG.info(
+        "Registered with server id {} of cluster {}", assigned.serverId(), assigned.clusterId());
     if (assigned.equals(state.getIdentity())) {
       return CompletableFuture.completedFuture(null);
     }

@@ -74,6 +74,7 @@ public final class ProtoConversions {
               .setIpAddress(member.address().ipAddress())
               .setDomain(member.domain())
               .setRackHash(member.rackHash())
+              .setName(member.name())
               .setStatus(toProto(member.status()))
               .setRepairEpoch(member.repairEpoch()));
     }
@@ -122,6 +123,7 @@ public final class ProtoConversions {
         entry.getDomain(),
         entry.getRackHash(),
         fromProto(entry.getStatus()),
-        entry.getRepairEpoch());
+        entry.getRepairEpoch(),
+        entry.getName());
   }
 }

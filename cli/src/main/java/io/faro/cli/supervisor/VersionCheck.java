@@ -68,7 +68,8 @@ public final class VersionCheck {
     return directory != null
         ? Path.of(directory)
         : Path.of(JavaCommand.getClassPath().split(File.pathSeparator, 2)[0])
-            .resolveSibling("../..");
+            .resolveSibling("../..")
+            .normalize();
   }
 
   private static void runCheck(List<String> command, String version) throws IOException {

@@ -10,26 +10,34 @@ import io.faro.client.BlockingWriter;
 import io.faro.client.ClientOptions;
 import io.faro.client.CommitRegistry;
 import io.faro.client.FaroClient;
+import io.faro.client.MapCommit;
+import io.faro.client.MapWriter;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
 import io.faro.transport.auth.Credential;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
 /** An application that writes seeded shuffles through the Java client, and checks every byte. */
 public final class TestApplication implements AutoCloseable {
   private static final int MAP_COUNT = 3;
   private static final int PARTITION_COUNT = 24;
+  private static final int MAX_OPEN_WRITERS = 256;
   private static final int STREAM_BYTES = 8_192;
 
   /** Makes the client spread a shuffle over every server. */
@@ -83,6 +91,37 @@ public final class TestApplication implements AutoCloseable {
       }
     }
     return new Shuffle(shuffleId, handle, commits);
+  }
+
+  /** Writes {@code shuffleCount} shuffles of one byte, and returns the id of the first. */
+  public int writeTinyShuffles(int shuffleCount) {
+    int firstId = nextShuffleId.getAndAdd(shuffleCount);
+    Deque<CompletableFuture<MapCommit>> commits = new ArrayDeque<>();
+    for (int shuffleId = firstId; shuffleId < firstId + shuffleCount; shuffleId++) {
+      MapWriter writer =
+          client.newWriter(
+              application.registerShuffle(new ShuffleSpec(shuffleId, 1, 1, Durability.REPLICATED)),
+              0);
+      writer.write(0, ByteBuffer.allocate(1));
+      commits.add(writer.commit().whenComplete((commit, failure) -> writer.close()));
+      if (commits.size() > MAX_OPEN_WRITERS) {
+        commits.remove().join();
+      }
+    }
+    commits.forEach(CompletableFuture::join);
+    return firstId;
+  }
+
+  /** Deletes consecutive shuffles at once, and waits until the coordinators have recorded that. */
+  public void deleteShuffles(int firstId, int shuffleCount) {
+    IntStream.range(firstId, firstId + shuffleCount)
+        .mapToObj(shuffleId -> application.deleteShuffle(shuffleId, MAP_COUNT))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  public void end() {
+    application.end().join();
   }
 
   /** Reads {@code shuffle}, and fails unless it has each written byte exactly once. */

@@ -98,7 +98,7 @@ public final class Membership {
     ServerRecord server = state.findServer(request.getServerId());
     if (server == null || server.getRegistration().getIncarnation() != request.getIncarnation()) {
       throw Checks.newNotFoundFailure(
-          "this incarnation of server " + request.getServerId() + " is not registered");
+          "this incarnation of server id " + request.getServerId() + " is not registered");
     }
     return server;
   }
@@ -182,7 +182,11 @@ public final class Membership {
 
   /** Writes {@code server} with its derived status, and advances the map version if needed. */
   public ServerRecord putServer(ServerRecord.Builder server) {
-    server.getMemberBuilder().setStatus(deriveStatus(server.build()));
+    String name = server.getRegistration().getName();
+    server
+        .getMemberBuilder()
+        .setStatus(deriveStatus(server.build()))
+        .setName(server.getMember().getAddress().startsWith(name) ? "" : name);
     ServerRecord updated = server.build();
     ServerRecord previous = state.findServer(getId(updated));
     MemberEntry member = MapEncoder.toEntry(updated);
@@ -285,7 +289,7 @@ public final class Membership {
     ServerRecord sameId = state.findServer(request.getServerId());
     if (request.getServerId() != 0 && !Objects.equals(sameId, sameName)) {
       throw Checks.newPreconditionFailure(
-          "the data directories belong to server %d (%s), not to the server named '%s'"
+          "the data directories belong to server id %d (%s), not to the server named '%s'"
               .formatted(
                   request.getServerId(),
                   sameId == null ? "unknown" : getName(sameId),
@@ -297,7 +301,9 @@ public final class Membership {
     if (state.findServer(serverId) == null
         && state.getCluster().getRemovedServerIdsList().contains(serverId)) {
       throw Checks.newRemovalFailure(
-          "server " + serverId + " was removed; erase its data directories to add it as a new one");
+          "server id "
+              + serverId
+              + " was removed; erase its data directories to add it as a new one");
     }
   }
 

@@ -206,7 +206,7 @@ class MembershipTest {
     assertRegistrationRefused(
         server.newRegistration().setName("s3"),
         ERROR_CODE_FAILED_PRECONDITION,
-        "belong to server 2");
+        "belong to server id 2");
     assertRegistrationRefused(
         server.newRegistration().setName("a\nb"), ERROR_CODE_INVALID_ARGUMENT, "control character");
     assertRegistrationRefused(

@@ -11,10 +11,23 @@ import io.faro.core.Address;
  *     only one rack
  * @param repairEpoch rises whenever the server may have lost blocks: after a crash, a failed disk,
  *     or a return with an old or empty disk
+ * @param name empty if the host of the address starts with it, or if the coordinator gave none
  */
 public record Member(
-    int serverId, Address address, int domain, int rackHash, Status status, long repairEpoch) {
-  /** Creates a member without a rack. */
+    int serverId,
+    Address address,
+    int domain,
+    int rackHash,
+    Status status,
+    long repairEpoch,
+    String name) {
+  /** Creates a member without a name. */
+  public Member(
+      int serverId, Address address, int domain, int rackHash, Status status, long repairEpoch) {
+    this(serverId, address, domain, rackHash, status, repairEpoch, "");
+  }
+
+  /** Creates a member without a name and a rack. */
   public Member(int serverId, Address address, int domain, Status status, long repairEpoch) {
     this(serverId, address, domain, 0, status, repairEpoch);
   }
@@ -25,6 +38,11 @@ public record Member(
    */
   public boolean isIndependentOf(Member other) {
     return domain != other.domain && (rackHash == 0 || rackHash != other.rackHash);
+  }
+
+  /** Names the server in a message. Operators do not know a server by its id. */
+  public String describe() {
+    return name.isEmpty() ? "server at " + address : "server '" + name + "' at " + address;
   }
 
   /** What the coordinator last recorded. Clients treat it as a hint. */

@@ -142,7 +142,7 @@ final class PeerClient implements AutoCloseable {
         .thenApply(
             connection -> {
               if (connection.getServerId() != peer.serverId()) {
-                throw newFailure(peer, "was replaced by server " + connection.getServerId());
+                throw newFailure(peer, "was replaced by server id " + connection.getServerId());
               }
               return connection;
             })
@@ -156,8 +156,6 @@ final class PeerClient implements AutoCloseable {
   }
 
   private static RpcException newFailure(Member peer, String problem) {
-    return new RpcException(
-        ErrorCode.ERROR_CODE_UNAVAILABLE,
-        "server " + peer.serverId() + " at " + peer.address() + " " + problem);
+    return new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, peer.describe() + " " + problem);
   }
 }

@@ -336,7 +336,7 @@ public final class ServerLink {
 
   @Override
   public String toString() {
-    return "server " + member.serverId() + " at " + member.address();
+    return member.describe();
   }
 
   boolean hasRefusedCredential() {
