@@ -28,7 +28,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -138,7 +137,7 @@ class FileDescriptorExhaustionIT {
       }
       leader.sendSignal("CONT");
       // The old leader steps down, and its own election fails.
-      TimeUnit.SECONDS.sleep(5);
+      awaitLogMessage(leader, "raft-meta.*" + CAUSE);
       restoreDescriptors(coordinators);
 
       cluster.awaitServing();

@@ -16,7 +16,10 @@ import io.faro.transport.proto.ServerStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -157,6 +160,43 @@ class UpgradeIT {
 
       cluster.awaitServing();
       assertThat(getServerVersions(cluster)).containsExactly(OLD, OLD, OLD);
+    }
+  }
+
+  @Test
+  void waveWaitsForASlowReadOfOneCopyThatMetThePreviousWave() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            Clusters.createSpec(directory)
+                .serverCount(2)
+                .restartDelay(Duration.ofSeconds(2))
+                .build())) {
+      Map<String, String> properties = new HashMap<>(cluster.getClientProperties());
+      properties.putAll(
+          Map.of("durability", "disk", "read.buffer-size", "1m", "read.timeout", "8s"));
+      try (TestApplication application = new TestApplication(properties, "job")) {
+        TestApplication.Shuffle shuffle = application.writeShuffle(128 << 10);
+        runAdmin(cluster, "upgrade start").assertSuccess();
+        await()
+            .until(() -> cluster.getServers().stream().anyMatch(node -> node.getPid().isEmpty()));
+
+        AtomicBoolean firstStream = new AtomicBoolean(true);
+        application.verifyShuffle(
+            shuffle,
+            () -> {
+              if (firstStream.getAndSet(false)) {
+                await()
+                    .atMost(Duration.ofMinutes(2))
+                    .untilAsserted(
+                        () ->
+                            assertThat(runAdmin(cluster, "upgrade status").output())
+                                .contains(
+                                    "wave 1 of 2", "a read of application " + application.getId()));
+              }
+            });
+
+        runAdmin(cluster, "upgrade status --wait").assertSuccess();
+      }
     }
   }
 

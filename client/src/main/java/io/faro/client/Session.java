@@ -18,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * after it has had no user for a while. Thread-safe.
  */
 final class Session {
-  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
+  /** Also the interval of wait reports, so the waits of a last, shorter period go unreported. */
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
+
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClientContext context;

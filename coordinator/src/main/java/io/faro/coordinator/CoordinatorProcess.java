@@ -135,7 +135,11 @@ public final class CoordinatorProcess {
     } catch (ConfigurationException e) {
       LOG.error("{}", e.getMessage());
       exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException e) {
+      LOG.error("The coordinator cannot run: {}", e.toString());
+      LOG.debug("Stack trace", e);
+      exitCode.complete(NodeLifecycle.EXIT_FAILED);
+    } catch (RuntimeException e) {
       LOG.error("The coordinator failed", e);
       exitCode.complete(NodeLifecycle.EXIT_FAILED);
     }

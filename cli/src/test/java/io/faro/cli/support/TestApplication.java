@@ -47,10 +47,11 @@ public final class TestApplication implements AutoCloseable {
 
   private final FaroClient client;
   private final Application application;
+  private final Durability durability;
   private final AtomicInteger nextShuffleId = new AtomicInteger();
 
   /** A shuffle whose maps have committed. */
-  public record Shuffle(int id, ShuffleHandle handle, CommitRegistry commits) {}
+  public record Shuffle(int id, ShuffleHandle handle, CommitRegistry commits, int streamBytes) {}
 
   /** Jobs that run until {@link #close}, which throws the first failure. */
   public interface Load extends AutoCloseable {}
@@ -59,13 +60,14 @@ public final class TestApplication implements AutoCloseable {
     Configuration configuration = Configuration.parse(clientProperties, ClientOptions.ALL);
     Credential credential = Credential.load(configuration.get(ClientOptions.CREDENTIAL_FILE));
     client = FaroClient.open(configuration);
+    durability = configuration.get(ClientOptions.DURABILITY);
     try {
       application =
           Blocking.await(
               client.registerApplication(
                   configuration.get(ClientOptions.COORDINATORS),
                   () -> credential,
-                  new ApplicationInfo(name, "alice", "engine-id-7", Durability.REPLICATED)));
+                  new ApplicationInfo(name, "alice", "engine-id-7", durability)));
     } catch (IOException e) {
       client.close();
       throw e;
@@ -77,20 +79,29 @@ public final class TestApplication implements AutoCloseable {
   }
 
   public Shuffle writeShuffle() throws IOException {
+    return writeShuffle(STREAM_BYTES);
+  }
+
+  /** Writes {@code streamBytes} from each of 3 maps to each of 24 partitions. */
+  public Shuffle writeShuffle(int streamBytes) throws IOException {
     int shuffleId = nextShuffleId.getAndIncrement();
     ShuffleHandle handle =
         application.registerShuffle(
-            new ShuffleSpec(shuffleId, PARTITION_COUNT, ESTIMATED_BYTES, Durability.REPLICATED));
+            new ShuffleSpec(shuffleId, PARTITION_COUNT, ESTIMATED_BYTES, durability));
     CommitRegistry commits = new CommitRegistry(MAP_COUNT, PARTITION_COUNT);
     for (int mapIndex = 0; mapIndex < MAP_COUNT; mapIndex++) {
       try (BlockingWriter writer = new BlockingWriter(client.newWriter(handle, mapIndex))) {
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-          writer.write(partition, generateStream(shuffleId, mapIndex, partition), 0, STREAM_BYTES);
+          writer.write(
+              partition,
+              generateStream(shuffleId, mapIndex, partition, streamBytes),
+              0,
+              streamBytes);
         }
         commits.commit(mapIndex, writer.commit());
       }
     }
-    return new Shuffle(shuffleId, handle, commits);
+    return new Shuffle(shuffleId, handle, commits, streamBytes);
   }
 
   /** Writes {@code shuffleCount} shuffles of one byte, and returns the id of the first. */
@@ -100,8 +111,7 @@ public final class TestApplication implements AutoCloseable {
     for (int shuffleId = firstId; shuffleId < firstId + shuffleCount; shuffleId++) {
       MapWriter writer =
           client.newWriter(
-              application.registerShuffle(new ShuffleSpec(shuffleId, 1, 1, Durability.REPLICATED)),
-              0);
+              application.registerShuffle(new ShuffleSpec(shuffleId, 1, 1, durability)), 0);
       writer.write(0, ByteBuffer.allocate(1));
       commits.add(writer.commit().whenComplete((commit, failure) -> writer.close()));
       if (commits.size() > MAX_OPEN_WRITERS) {
@@ -126,6 +136,11 @@ public final class TestApplication implements AutoCloseable {
 
   /** Reads {@code shuffle}, and fails unless it has each written byte exactly once. */
   public void verifyShuffle(Shuffle shuffle) throws IOException {
+    verifyShuffle(shuffle, () -> {});
+  }
+
+  /** As {@link #verifyShuffle(Shuffle)}, and runs {@code beforeStream} while the read is open. */
+  public void verifyShuffle(Shuffle shuffle, Runnable beforeStream) throws IOException {
     List<String> streamIds = new ArrayList<>();
     try (BlockingReader reader =
         new BlockingReader(
@@ -133,9 +148,15 @@ public final class TestApplication implements AutoCloseable {
                 shuffle.handle(),
                 shuffle.commits().takeSnapshot().newReadRequest(0, PARTITION_COUNT)))) {
       while (reader.nextStream()) {
+        beforeStream.run();
         streamIds.add(reader.getAttemptId() + "/" + reader.getPartition());
         assertThat(reader.openStream().readAllBytes())
-            .isEqualTo(generateStream(shuffle.id(), reader.getAttemptId(), reader.getPartition()));
+            .isEqualTo(
+                generateStream(
+                    shuffle.id(),
+                    reader.getAttemptId(),
+                    reader.getPartition(),
+                    shuffle.streamBytes()));
       }
     }
     assertThat(streamIds).hasSize(MAP_COUNT * PARTITION_COUNT).doesNotHaveDuplicates();
@@ -169,8 +190,9 @@ public final class TestApplication implements AutoCloseable {
     client.close();
   }
 
-  private static byte[] generateStream(int shuffleId, long attemptId, int partition) {
-    byte[] bytes = new byte[STREAM_BYTES];
+  private static byte[] generateStream(
+      int shuffleId, long attemptId, int partition, int byteCount) {
+    byte[] bytes = new byte[byteCount];
     new Random((shuffleId * (long) MAP_COUNT + attemptId) * PARTITION_COUNT + partition)
         .nextBytes(bytes);
     return bytes;

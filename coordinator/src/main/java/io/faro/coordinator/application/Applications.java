@@ -50,8 +50,8 @@ public final class Applications {
   private static final int MAX_ENDED_APPLICATIONS = 1_000;
   private static final int MAX_LISTED_APPLICATIONS = 5_000;
 
-  /** Three of the intervals at which clients report their wait times. */
-  private static final long WAIT_REPORT_MILLIS = 15_000;
+  /** Clients report their waits every second. This also covers a few lost reports. */
+  private static final long WAIT_REPORT_MILLIS = 5_000;
 
   private final CoordinatorSettings settings;
   private final LeaderClock clock;

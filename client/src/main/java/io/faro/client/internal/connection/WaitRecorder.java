@@ -24,18 +24,14 @@ public final class WaitRecorder {
     this.metrics = metrics;
   }
 
-  public synchronized void addWait(WaitCause cause, long nanos) {
-    metrics.addWait(cause, nanos);
-    unreportedNanos.merge(cause, nanos, Long::sum);
-  }
-
   /**
    * Records that a task waited for blocks of {@code shuffleId}.
    *
    * @param serverId the server that delayed the task most; 0 if none is known
    */
   public synchronized void addWait(WaitCause cause, int shuffleId, int serverId, long nanos) {
-    addWait(cause, nanos);
+    metrics.addWait(cause, nanos);
+    unreportedNanos.merge(cause, nanos, Long::sum);
     WaitSum.addEntry(nanosByShuffleId, shuffleId, nanos);
     if (serverId != 0) {
       WaitSum.addEntry(nanosByServerId, serverId, nanos);
