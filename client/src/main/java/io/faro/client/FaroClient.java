@@ -41,10 +41,10 @@ public final class FaroClient implements AutoCloseable {
   private final ReadResources readResources;
 
   /** Application ids may repeat across clusters; credentials that are bound to them do not. */
-  private final Map<Credential, Session> sessionsByCredential = new LinkedHashMap<>();
+  private final Map<Credential, ApplicationSession> sessionsByCredential = new LinkedHashMap<>();
 
   /** Sessions that a failed task has ended, and whose application this client still drives. */
-  private final List<Session> disconnectedSessions = new ArrayList<>();
+  private final List<ApplicationSession> disconnectedSessions = new ArrayList<>();
 
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private final boolean ownsThreads;
@@ -116,7 +116,7 @@ public final class FaroClient implements AutoCloseable {
       throw new IllegalArgumentException(
           "attemptId must be from 0 to Long.MAX_VALUE - 1, got " + attemptId);
     }
-    Session session = getSession(handle);
+    ApplicationSession session = getSession(handle);
     AttemptWriter writer =
         new AttemptWriter(session.getServers(), session.getPusher(), handle, attemptId);
     session.addUser(
@@ -127,7 +127,7 @@ public final class FaroClient implements AutoCloseable {
   /** Starts a read, which prefetches at once. The caller must read it to its end or close it. */
   public ShuffleReader newReader(ShuffleHandle handle, ReadRequest request) {
     checkPartitions(handle, request);
-    Session session = getSession(handle);
+    ApplicationSession session = getSession(handle);
     PrefetchingReader reader =
         new PrefetchingReader(session.getServers(), readResources, handle, request);
     session.addUser(reader.getEndFuture(), reader::abort);
@@ -145,7 +145,7 @@ public final class FaroClient implements AutoCloseable {
   public CompletableFuture<long[]> findMissingAttempts(
       ShuffleHandle handle, ReadRequest request, Duration timeout) {
     checkPartitions(handle, request);
-    Session session = getSession(handle);
+    ApplicationSession session = getSession(handle);
     MissingAttemptSearch search =
         new MissingAttemptSearch(session.getServers(), readResources, handle, request, timeout);
     session.addUser(search.getResult(), search::onFailed);
@@ -163,7 +163,7 @@ public final class FaroClient implements AutoCloseable {
    */
   @Override
   public void close() {
-    List<Session> sessions;
+    List<ApplicationSession> sessions;
     synchronized (this) {
       if (closing) {
         return;
@@ -194,7 +194,7 @@ public final class FaroClient implements AutoCloseable {
   }
 
   private Application startApplication(ApplicationRegistrar.Registration registration) {
-    Session session = getSession(registration.credential());
+    ApplicationSession session = getSession(registration.credential());
     LeasedApplication.Owner owner =
         new LeasedApplication.Owner() {
           @Override
@@ -219,11 +219,13 @@ public final class FaroClient implements AutoCloseable {
    * continue.
    */
   private void onTaskFailure(Throwable failure) {
-    List<Session> sessions;
+    List<ApplicationSession> sessions;
     synchronized (this) {
       sessions = List.copyOf(sessionsByCredential.values());
       sessionsByCredential.clear();
-      sessions.stream().filter(Session::hasApplication).forEach(disconnectedSessions::add);
+      sessions.stream()
+          .filter(ApplicationSession::hasApplication)
+          .forEach(disconnectedSessions::add);
     }
     FaroException reason = new FaroException("the client's event loop threw " + failure, failure);
     sessions.forEach(session -> session.disconnect(reason));
@@ -242,25 +244,25 @@ public final class FaroClient implements AutoCloseable {
     }
   }
 
-  private Session getSession(ShuffleHandle handle) {
+  private ApplicationSession getSession(ShuffleHandle handle) {
     return getSession(handle.decodeCredential());
   }
 
-  private synchronized Session getSession(Credential credential) {
+  private synchronized ApplicationSession getSession(Credential credential) {
     checkOpen();
-    Session session =
+    ApplicationSession session =
         sessionsByCredential.computeIfAbsent(
-            credential, key -> new Session(context, key, this::closeIfIdle));
+            credential, key -> new ApplicationSession(context, key, this::closeIfIdle));
     session.recordUse();
     return session;
   }
 
-  private synchronized void removeSession(Session session) {
+  private synchronized void removeSession(ApplicationSession session) {
     sessionsByCredential.values().remove(session);
     disconnectedSessions.remove(session);
   }
 
-  private synchronized void closeIfIdle(Session session) {
+  private synchronized void closeIfIdle(ApplicationSession session) {
     if (session.isIdle()) {
       removeSession(session);
       session.close(new FaroException("the session was idle"));

@@ -66,7 +66,7 @@ final class DrainActions implements DrainController.Actions {
   public void exit() {
     CompletableFuture<Void> responsesSent =
         limitWait(state.rpcServer.stopGracefully(), ACCEPTED_READ_TIMEOUT);
-    CompletableFuture<Void> saved = saveAccountedMap();
+    CompletableFuture<Void> saved = saveLastRepairedMap();
     limitWait(heartbeatSender.get(), LAST_HEARTBEAT_TIMEOUT)
         .thenCompose(ignored -> saved)
         .thenCompose(ignored -> responsesSent)
@@ -81,7 +81,7 @@ final class DrainActions implements DrainController.Actions {
         : state.store.stop(0);
   }
 
-  private CompletableFuture<Void> saveAccountedMap() {
+  private CompletableFuture<Void> saveLastRepairedMap() {
     RepairService.Progress progress = state.repair.getProgress();
     ClusterMap map = progress.pendingBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap();
     return limitWait(mapFile.save(state.incarnation, map), MAP_SAVE_TIMEOUT);

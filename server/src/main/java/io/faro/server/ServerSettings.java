@@ -48,22 +48,4 @@ public record ServerSettings(
         (int) Math.min(2 << 20, storage.bufferBytes() / 8),
         Duration.ofSeconds(1));
   }
-
-  /** Returns these settings with another software version. */
-  public ServerSettings withVersion(String newVersion) {
-    return new ServerSettings(
-        name,
-        rack,
-        newVersion,
-        listenAddress,
-        advertisedAddress,
-        httpAddress,
-        coordinators,
-        storage,
-        readBufferBytes,
-        hotGroupBytes,
-        repairBytesPerSecond,
-        repairBatchBytes,
-        heartbeatInterval);
-  }
 }

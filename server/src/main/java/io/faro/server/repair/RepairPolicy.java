@@ -1,6 +1,7 @@
 package io.faro.server.repair;
 
 import io.faro.core.Durability;
+import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import java.util.ArrayList;
@@ -18,8 +19,8 @@ import java.util.stream.Stream;
  * group when one of those loses blocks or ceases to be watched.
  */
 final class RepairPolicy {
-  static final int TARGET_COUNT = 6;
-  static final int WATCHED_COUNT = 12;
+  static final int TARGET_COUNT = CandidateDepths.REPAIR_TARGETS;
+  static final int WATCHED_COUNT = CandidateDepths.WATCHED;
 
   /** The rest of {@link #WATCHED_COUNT} can take the second copy of a holder in that rack. */
   private static final int MAX_WATCHED_COUNT_PER_RACK = 8;

@@ -1,5 +1,6 @@
 package io.faro.client.internal.connection;
 
+import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
@@ -12,9 +13,6 @@ import java.util.List;
 /** The candidates of one placement in the current cluster map. Confined to the client's loop. */
 public final class CandidateList {
   private static final int MAX_LISTS_PER_SERVER = 5;
-
-  /** Fewer than the 12 candidates whose failure makes a holder check its copies. */
-  private static final int SPARE_LIMIT = 8;
 
   private final ServerTable table;
   private final GroupPlacement placement;
@@ -48,10 +46,10 @@ public final class CandidateList {
 
   /** Returns how many candidates a writer may use although the primaries have not failed. */
   public int getSpareLimit() {
-    return Math.min(SPARE_LIMIT, size());
+    return Math.min(CandidateDepths.WRITE_SPARES, size());
   }
 
-  /** Repair notices a copy on a server that is reported dead only among the primaries. */
+  /** Returns false for a dead server past the primaries: repair would not notice its later loss. */
   public boolean isEligibleSpare(int index) {
     return index < getPrimaryCount() || !getLink(index).isReportedDead();
   }

@@ -4,6 +4,7 @@ import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Hashing;
+import io.faro.core.placement.CandidateDepths;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SearchRound {
   /** Repair and decommission copy a block to one of this many live candidates past the hint. */
-  static final int REPAIR_DEPTH = 7;
+  static final int REPAIR_DEPTH = CandidateDepths.REPAIR_SEARCH;
 
   /** How long a hinted candidate's opening connection delays a disk read or a wider search. */
   private static final Duration HOLDER_CONNECT_WAIT = Duration.ofMillis(500);

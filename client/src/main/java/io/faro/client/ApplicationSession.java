@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * One application's connections and queues in a client. It closes when the application ends, or
  * after it has had no user for a while. Thread-safe.
  */
-final class Session {
+final class ApplicationSession {
   /** Also the interval of wait reports, so the waits of a last, shorter period go unreported. */
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(1);
 
@@ -27,14 +27,14 @@ final class Session {
   private final ServerTable servers;
   private final Pusher pusher;
   private final EventLoop.Timer maintenanceTimer;
-  private final Consumer<Session> onIdle;
+  private final Consumer<ApplicationSession> onIdle;
   private final Set<Consumer<FaroException>> abortActions = new LinkedHashSet<>();
   private volatile @Nullable Consumer<FaroException> abandonApplication;
   private @Nullable FaroException closeReason;
   private long lastUseNanos;
 
   /** Creates a session that calls {@code onIdle} on the loop while it is idle. */
-  Session(ClientContext context, Credential credential, Consumer<Session> onIdle) {
+  ApplicationSession(ClientContext context, Credential credential, Consumer<ApplicationSession> onIdle) {
     this.context = context;
     this.servers = new ServerTable(context, credential);
     this.pusher = new Pusher(servers);
