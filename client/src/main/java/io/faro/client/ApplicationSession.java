@@ -34,7 +34,8 @@ final class ApplicationSession {
   private long lastUseNanos;
 
   /** Creates a session that calls {@code onIdle} on the loop while it is idle. */
-  ApplicationSession(ClientContext context, Credential credential, Consumer<ApplicationSession> onIdle) {
+  ApplicationSession(
+      ClientContext context, Credential credential, Consumer<ApplicationSession> onIdle) {
     this.context = context;
     this.servers = new ServerTable(context, credential);
     this.pusher = new Pusher(servers);

@@ -37,7 +37,7 @@ public final class Preflight {
     CompletableFuture<Empty> checkVersion(Address address, CheckVersionRequest request);
   }
 
-  private record Check(String subject, String address, long incarnation, String version) {}
+  private record Check(String subject, Address address, long incarnation, String version) {}
 
   private final LeaderClock clock;
   private final ClusterState state;
@@ -117,7 +117,7 @@ public final class Preflight {
               member ->
                   new Check(
                       "coordinator '" + step.getName() + "'",
-                      member.getAddress(),
+                      Address.parse(member.getAddress()),
                       member.getIncarnation(),
                       version));
     }
@@ -128,7 +128,7 @@ public final class Preflight {
             server ->
                 new Check(
                     "server '" + step.getName() + "'",
-                    server.getMember().getAddress(),
+                    Membership.getAddress(server),
                     server.getRegistration().getIncarnation(),
                     version));
   }
@@ -136,8 +136,7 @@ public final class Preflight {
   private CompletableFuture<Optional<RpcException>> startCheck(Check check) {
     return checker
         .checkVersion(
-            Address.parse(check.address()),
-            CheckVersionRequest.newBuilder().setVersion(check.version()).build())
+            check.address(), CheckVersionRequest.newBuilder().setVersion(check.version()).build())
         .handle((response, failure) -> Optional.ofNullable(failure).map(RpcException::from));
   }
 }

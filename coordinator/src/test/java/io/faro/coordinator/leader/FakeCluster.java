@@ -143,7 +143,7 @@ final class FakeCluster {
 
   private CompletableFuture<Empty> checkVersion(Address address, CheckVersionRequest request) {
     return servers.stream()
-        .filter(server -> server.address.equals(address.toString()))
+        .filter(server -> server.listensAt(address))
         .findFirst()
         .map(server -> server.checkVersion(request.getVersion()))
         .orElse(CompletableFuture.completedFuture(Empty.getDefaultInstance()));
@@ -152,7 +152,7 @@ final class FakeCluster {
   private CompletableFuture<Empty> probe(Address address, VerifyRequest request) {
     FakeServer server =
         servers.stream()
-            .filter(candidate -> candidate.address.equals(address.toString()))
+            .filter(candidate -> candidate.listensAt(address))
             .findFirst()
             .orElseThrow();
     if (!server.running || server.incarnation != request.getIncarnation()) {

@@ -1,6 +1,7 @@
 package io.faro.coordinator.leader;
 
 import io.faro.coordinator.membership.ServerChannel;
+import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.ApplicationUsage;
@@ -27,7 +28,7 @@ import java.util.stream.Collectors;
 final class FakeServer {
   final String name;
   String address;
-  String ipAddress = "";
+  String ipAddress = "127.0.0.1";
   String rack = "";
   String version = "1";
   Duration restartDelay = Duration.ofSeconds(1);
@@ -79,6 +80,10 @@ final class FakeServer {
     drained = false;
     lossCount = 0;
     sendRequest();
+  }
+
+  boolean listensAt(Address target) {
+    return target.equals(Address.parse(address).withIpAddress(ipAddress));
   }
 
   void crash() {
