@@ -38,6 +38,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private boolean mapReceived;
 
   private boolean restartsNext;
+  /** The peers that stood by are known only from the first heartbeat's cluster map. */
+  private boolean standbyReleaseDue;
+
   private boolean restartOrdered;
   private String targetVersion = "";
   private String refusal = "";
@@ -52,6 +55,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     this.address = address;
     this.drain = drain;
     this.ready = ready;
+ this.standbyReleaseDue = state.store.getRecoveryResult().restoredBuffer();
   }
 
   @Override
@@ -130,8 +134,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
       mapReceived = true;
       state.setClusterMap(map);
     }
-    if (request.hasInventory()) {
-      state.handlers.applications.applyOrders(response);
+    if (standbyReleaseDue) {
+      standbyReleaseDue = false;
+      state.cacheHandoff.releasePreviousPeers();
+    }
+    if (request.hasInventory()) { state.handlers.applications.applyOrders(response);
     }
     state.store.setFlushingAhead(response.getFlushAhead());
     if (response.getRestartsNext() && !restartsNext) {
