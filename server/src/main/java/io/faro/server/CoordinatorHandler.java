@@ -38,6 +38,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private boolean mapReceived;
 
   private boolean restartsNext;
+
   /** The peers that stood by are known only from the first heartbeat's cluster map. */
   private boolean standbyReleaseDue;
 
@@ -55,7 +56,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     this.address = address;
     this.drain = drain;
     this.ready = ready;
- this.standbyReleaseDue = state.store.getRecoveryResult().restoredBuffer();
+    this.standbyReleaseDue = state.store.getRecoveryResult().restoredBuffer();
   }
 
   @Override
@@ -138,7 +139,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
       standbyReleaseDue = false;
       state.cacheHandoff.releasePreviousPeers();
     }
-    if (request.hasInventory()) { state.handlers.applications.applyOrders(response);
+    if (request.hasInventory()) {
+      state.handlers.applications.applyOrders(response);
     }
     state.store.setFlushingAhead(response.getFlushAhead());
     if (response.getRestartsNext() && !restartsNext) {

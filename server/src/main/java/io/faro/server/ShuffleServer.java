@@ -183,7 +183,7 @@ public final class ShuffleServer implements AutoCloseable {
     state.storeEvents.subscribe(state.handlers.pushes::serveCreditRequests, this::sendHeartbeat);
     state.subscribeToRepair(this::sendHeartbeat);
     link.start();
-    
+
     if (getServerId() != 0) {
       ready.complete(null);
     }

@@ -13,6 +13,7 @@ import io.faro.testing.load.ShuffleJob;
 import io.faro.testing.scenario.Report;
 import io.faro.testing.scenario.Scenario;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeoutException;
@@ -40,6 +41,12 @@ public final class RecoveryScenario extends Scenario {
   @Option(names = "--maps", description = "Each map writes 4,000 blocks of about 40 bytes.")
   private int mapCount = 2500;
 
+  @Option(
+      names = "--groups",
+      description =
+          "The partition groups. With more than one, maps run one at a time, so each writes one run to each group: 400 groups make a million runs.")
+  private int groupCount = 1;
+
   @Override
   protected void runScenario(Report report) throws Exception {
     try (BenchCluster cluster = clusterOptions.openCluster();
@@ -48,9 +55,14 @@ public final class RecoveryScenario extends Scenario {
       LocalNode server = cluster.getLocalCluster().getServers().get(0);
       JobSpec spec =
           JobSpec.ofUniform(
-              seed, mapCount, PARTITION_COUNT, (long) mapCount * PARTITION_COUNT * BLOCK_BYTES, 16);
+              seed,
+              mapCount,
+              PARTITION_COUNT,
+              (long) mapCount * PARTITION_COUNT * BLOCK_BYTES,
+              groupCount == 1 ? 16 : 1);
       int serverId = cluster.getServerId(server);
-      ShuffleJob job = engine.registerPinnedJob(spec, List.of(List.of(serverId)));
+      ShuffleJob job =
+          engine.registerPinnedJob(spec, Collections.nCopies(groupCount, List.of(serverId)));
       job.writeMaps().join();
 
       report
