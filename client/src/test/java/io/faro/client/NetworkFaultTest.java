@@ -77,6 +77,39 @@ class NetworkFaultTest extends ClientTestBase {
   }
 
   @Test
+  void sendsNoHedgeWhileThePushesToManyServersAreLate() {
+    startCluster(8);
+    connectToAllServers();
+    createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 3), List.of(3, 4, 5)));
+    servers.forEach(server -> server.pushes.clear());
+    servers.subList(0, 4).forEach(server -> server.holdsAcknowledgements = true);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofMillis(2900));
+
+    servers.forEach(ScriptedServer::releaseHeldAnswers);
+
+    await(commit, SECOND);
+    assertThat(servers.subList(4, 8)).allMatch(server -> server.pushes.isEmpty());
+  }
+
+  @Test
+  void avoidsAServerWhosePushWasReplacedByAHedge() {
+    startCluster(3);
+    getServer(1).holdsAcknowledgements = true;
+    commitAttempt(0, 100);
+    getServer(1).releaseHeldAnswers();
+    scheduler.runFor(Duration.ofSeconds(5));
+    getServer(1).pushes.clear();
+
+    commitAttempt(1, 100);
+    assertThat(getServer(1).pushes).isEmpty();
+
+    scheduler.runFor(Duration.ofSeconds(5));
+    commitAttempt(2, 100);
+    assertThat(getServer(1).pushes).isNotEmpty();
+  }
+
+  @Test
   void takesNoStallTimeoutFromOneSlowServer() {
     startCluster(3);
     getServer(1).holdsAcknowledgements = true;

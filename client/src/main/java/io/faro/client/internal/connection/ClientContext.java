@@ -18,6 +18,7 @@ public record ClientContext(
     ClientSettings settings,
     ClientListener listener,
     ClientMetrics metrics,
+    LateServers lateServers,
     long originNanos) {
   public static ClientContext create(
       Platform platform,
@@ -27,7 +28,14 @@ public record ClientContext(
       ClientListener listener) {
     long originNanos = platform.getNanoTime() - Duration.ofDays(2).toNanos();
     return new ClientContext(
-        platform, network, loop, settings, listener, new ClientMetrics(), originNanos);
+        platform,
+        network,
+        loop,
+        settings,
+        listener,
+        new ClientMetrics(),
+        new LateServers(),
+        originNanos);
   }
 
   /** Returns monotonic time on a scale where 0 is older than any timeout. */

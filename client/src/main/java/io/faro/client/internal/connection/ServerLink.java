@@ -56,7 +56,7 @@ public final class ServerLink {
   /** A healthy watched server answers at least twice in this period. */
   public static final Duration RESPONSIVE_PERIOD = PING_INTERVAL.multipliedBy(3);
 
-  /** How long an opening connection, or a request on an idle one, may take without any reaction. */
+  /** How long an opening connection keeps its turn while another server may be ready. */
   public static final Duration CONNECT_WAIT = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
@@ -85,8 +85,8 @@ public final class ServerLink {
   private int pendingCallCount;
   private long probeStartNanos;
 
-  /** When a probe last ended; 0 if the state has changed for another reason since. */
-  private long probeEndNanos;
+  /** When a probe last ended or a drain was announced; 0 if the next probe is due at once. */
+  private long evidenceNanos;
 
   private long lastResponseNanos;
   private long slowReadNanos;
@@ -163,12 +163,26 @@ public final class ServerLink {
     return isOutdated() && probing && !context.hasElapsed(probeStartNanos, RECHECK_TIMEOUT);
   }
 
-  /** Probes a server that is not up, unless the evidence for that is recent. */
+  /**
+   * Probes a server that is not up, unless the evidence for that is recent. A draining server
+   * announces its next phase, so only the loss of its connection can go unnoticed.
+   */
   public void probeIfDue() {
-    if (state != State.UP
-        && (state == State.CONNECTING
-            || isOutdated()
-            || context.hasElapsed(probeEndNanos, PING_INTERVAL))) {
+    boolean due =
+        switch (state) {
+          case CONNECTING -> true;
+          case UP -> false;
+          case DRAINING -> context.hasElapsed(evidenceNanos, RpcConnection.SILENCE_TIMEOUT);
+          case DOWN -> isOutdated() || context.hasElapsed(evidenceNanos, PING_INTERVAL);
+        };
+    if (due) {
+      probe();
+    }
+  }
+
+  /** Probes at once a server that has been quiet for a ping interval, even if it is up. */
+  public void probeIfQuiet() {
+    if (context.hasElapsed(getLastEvidenceNanos(), PING_INTERVAL)) {
       probe();
     }
   }
@@ -186,8 +200,8 @@ public final class ServerLink {
    */
   private boolean isOutdated() {
     return state == State.DOWN
-        && (probeEndNanos < table.getLastFailureNanos()
-            || context.hasElapsed(probeEndNanos, RpcConnection.SILENCE_TIMEOUT));
+        && (evidenceNanos < table.getLastFailureNanos()
+            || context.hasElapsed(evidenceNanos, RpcConnection.SILENCE_TIMEOUT));
   }
 
   private void probe() {
@@ -345,7 +359,7 @@ public final class ServerLink {
 
   void updateMember(Member current) {
     if (!current.equals(member)) {
-      probeEndNanos = 0;
+      evidenceNanos = 0;
     }
     boolean moved = !current.address().equals(member.address());
     member = current;
@@ -378,24 +392,24 @@ public final class ServerLink {
 
   private void schedulePing() {
     if (pingTimer == null && !watches.isEmpty() && !closed) {
-      long dueNanos =
-          (probing ? context.getNanos() : getLastEvidenceNanos()) + PING_INTERVAL.toNanos();
-      long delayNanos = Math.max(CONNECT_WAIT.toNanos(), dueNanos - context.getNanos());
+      long quietNanos = context.getNanos() - getLastEvidenceNanos();
+      long delayNanos =
+          PING_INTERVAL.toNanos() - (quietNanos < PING_INTERVAL.toNanos() ? quietNanos : 0);
       pingTimer = context.loop().schedule(Duration.ofNanos(delayNanos), this::onPingTimer);
     }
   }
 
   private void onPingTimer() {
     pingTimer = null;
-    if (!watches.isEmpty() && context.hasElapsed(getLastEvidenceNanos(), PING_INTERVAL)) {
-      probe();
+    if (!watches.isEmpty()) {
+      probeIfQuiet();
     }
     schedulePing();
   }
 
   /** Any response shows that a server is still up, but only a probe that it is up again. */
   private long getLastEvidenceNanos() {
-    return state == State.UP ? lastResponseNanos : probeEndNanos;
+    return state == State.UP ? lastResponseNanos : evidenceNanos;
   }
 
   private void closeConnection() {
@@ -456,7 +470,7 @@ public final class ServerLink {
 
   private void finishProbe() {
     probing = false;
-    probeEndNanos = context.getNanos();
+    evidenceNanos = context.getNanos();
     table.notifyObservers();
   }
 
@@ -485,7 +499,7 @@ public final class ServerLink {
   private void onClosed(RpcConnection closedConnection, RpcException cause) {
     if (closedConnection == connection) {
       connection = null;
-      probeEndNanos = 0;
+      evidenceNanos = 0;
       boolean idle = state == State.UP && pendingCallCount == 0 && watches.isEmpty();
       setState(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));
     }
@@ -496,6 +510,7 @@ public final class ServerLink {
     if (newState != state) {
       boolean hadFailed = hasFailed();
       state = newState;
+      evidenceNanos = state == State.DRAINING ? context.getNanos() : evidenceNanos;
       if (hasFailed() && !hadFailed && !closed) {
         LOG.info("Not pushing to {}", describeProblem());
         table.recordFailure();

@@ -29,9 +29,9 @@ public final class ServerWatch {
     link.probeIfDue();
   }
 
-  /** Returns whether a watched server is presumed alive, but has not answered recently. */
+  /** Returns whether a watched server is up, but has not answered recently. */
   public boolean hasSilentServer() {
-    return links.stream().anyMatch(link -> !link.hasFailed() && !link.isResponsive());
+    return links.stream().anyMatch(link -> link.isWritable() && !link.isResponsive());
   }
 
   public void close() {

@@ -28,6 +28,8 @@ final class Copy {
   @Nullable RpcConnection connection;
 
   long sendNanos;
+  long acknowledgementNanos;
+  boolean sentForForwarding;
 
   /** The second copy, if this copy's server is asked to forward it. It is in no queue. */
   @Nullable Copy forwardedCopy;
@@ -38,6 +40,17 @@ final class Copy {
     this.candidateIndex = candidateIndex;
     this.sync = sync;
     this.queue = queue;
+  }
+
+  /**
+   * Returns whether the acknowledgements of this copy and {@code other} count together. An idle
+   * connection outlives a server that lost power. So this copy's server must have answered at most
+   * one ping interval before the other acknowledgement, which is shorter than any restart and
+   * repair. Otherwise the slice's watch has a ping under way.
+   */
+  boolean isConfirmedFor(Copy other) {
+    return other.acknowledgementNanos - link.getLastResponseNanos()
+        <= ServerLink.PING_INTERVAL.toNanos();
   }
 
   /**

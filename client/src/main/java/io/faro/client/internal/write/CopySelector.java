@@ -83,7 +83,8 @@ final class CopySelector {
         acceptsCopy(Delay.NONE)
             .and(candidates::isEligibleSpare)
             .and(index -> copies.stream().noneMatch(copy -> copy.link == getLink(index)))
-            .and(index -> getLink(index).isResponsive() && !getQueue(index).isCongested()));
+            .and(index -> !getQueue(index).isCongested())
+            .and(this::checkResponsive));
   }
 
   /** Returns the index of the first available candidate, even if it has a copy. */
@@ -108,6 +109,12 @@ final class CopySelector {
       }
     }
     return NONE;
+  }
+
+  /** In a busy fleet, the server that shows no delay is often one that is unreachable. */
+  private boolean checkResponsive(int index) {
+    getLink(index).probeIfQuiet();
+    return getLink(index).isResponsive();
   }
 
   private boolean isIndependent(ServerLink link) {

@@ -2,6 +2,7 @@ package io.faro.client.internal.write;
 
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.client.internal.connection.LateServers;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.write.PushSender.Push;
 import io.faro.core.Limits;
@@ -15,7 +16,6 @@ import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,9 +32,6 @@ import org.jspecify.annotations.Nullable;
 final class PushQueue {
   /** Keeps the request's header within the transport's limit. */
   private static final int MAX_SLICES_PER_PUSH = 4096;
-
-  /** A server that stays slow then delays a writer by one hedge delay in 20. */
-  private static final Duration DELAY_MEMORY = Duration.ofSeconds(10);
 
   private final PushSender sender;
   private final ClientContext context;
@@ -124,12 +121,12 @@ final class PushQueue {
   Delay getDelay() {
     Delay delay = getPushDelay();
     if (creditRequestNanos != 0) {
-      Delay creditDelay = sender.classifyDelay(creditRequestNanos, false);
+      Delay creditDelay = sender.classifyCreditDelay(creditRequestNanos);
       delay = max(delay, creditDelay == Delay.OVERDUE && !redirected ? Delay.LATE : creditDelay);
     }
     boolean remembered =
         delayedConnection == link.getConnection()
-            && !context.hasElapsed(rememberedDelayNanos, DELAY_MEMORY);
+            && !context.hasElapsed(rememberedDelayNanos, LateServers.MEMORY);
     return remembered ? max(delay, rememberedDelay) : delay;
   }
 

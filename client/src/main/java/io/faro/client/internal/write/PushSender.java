@@ -24,6 +24,9 @@ final class PushSender {
   /** At least 1.5 s, as for a silent server, which leaves time to meet the redirect's 5 s. */
   private static final int OVERDUE_FACTOR = 3;
 
+  /** While many servers are late, a hedge waits 3 s, because it would mostly add to the load. */
+  private static final int COMMON_DELAY_FACTOR = 6;
+
   /** A slice is the turn of a writer at a full server, so it has at most two full blocks. */
   private static final int MAX_SLICE_BYTES =
       2 * (BlockFormat.HEADER_BYTES + GroupBuffer.MAX_PAYLOAD_BYTES);
@@ -92,13 +95,30 @@ final class PushSender {
         new QueueKey(link, redirected), key -> new PushQueue(this, link, redirected));
   }
 
+  /** Classifies a wait for pushes that began at {@code startNanos}. */
   Delay classifyDelay(long startNanos, boolean sync) {
     long ageNanos = computeAgeNanos(startNanos, sync);
-    long hedgeDelayNanos = hedgePolicy.getDelay().toNanos();
-    if (ageNanos < hedgeDelayNanos) {
-      return Delay.NONE;
+    return classifyAge(isDelayCommon() ? ageNanos / COMMON_DELAY_FACTOR : ageNanos);
+  }
+
+  /** Classifies a wait for a credit, which says nothing about this client or its link. */
+  Delay classifyCreditDelay(long startNanos) {
+    return classifyAge(context.getNanos() - startNanos);
+  }
+
+  /** Returns whether the client or the whole fleet is slow, and not single servers. */
+  boolean isDelayCommon() {
+    return context
+        .lateServers()
+        .isCommon(servers.getClusterMap().getMembers().size(), context.getNanos());
+  }
+
+  /** Records the server of the sent {@code copy} if it is late, and not waiting for a peer. */
+  void checkLateness(Copy copy) {
+    if (!copy.sentForForwarding
+        && computeAgeNanos(copy.sendNanos, copy.sync) >= 2 * SendLimit.TARGET_LATENCY.toNanos()) {
+      context.lateServers().recordLatePush(copy.link, context.getNanos());
     }
-    return ageNanos < OVERDUE_FACTOR * hedgeDelayNanos ? Delay.LATE : Delay.OVERDUE;
   }
 
   /** Charges a duplicate of the late {@code copy} to the hedge budget, if that allows it. */
@@ -166,6 +186,14 @@ final class PushSender {
       countedBytes -= push.byteCount;
     }
     return true;
+  }
+
+  private Delay classifyAge(long ageNanos) {
+    long hedgeDelayNanos = hedgePolicy.getDelay().toNanos();
+    if (ageNanos < hedgeDelayNanos) {
+      return Delay.NONE;
+    }
+    return ageNanos < OVERDUE_FACTOR * hedgeDelayNanos ? Delay.LATE : Delay.OVERDUE;
   }
 
   private long computeAgeNanos(long startNanos, boolean sync) {

@@ -9,7 +9,7 @@ import java.time.Duration;
  */
 final class SendLimit {
   /** Half the age at which a push is hedged. */
-  private static final Duration TARGET_LATENCY = Duration.ofMillis(250);
+  static final Duration TARGET_LATENCY = Duration.ofMillis(250);
 
   /** The minimum is 32 KiB by default, which takes 0.1 s at the slowest link that was measured. */
   private static final int MIN_LIMIT_DIVISOR = 8;

@@ -17,6 +17,7 @@ import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,6 @@ final class Slice {
 
   private EventLoop.@Nullable Timer timer;
   private long progressNanos;
-  private long acknowledgementNanos;
   private WaitCause waitCause = WaitCause.PUSH;
 
   /** The server that caused {@link #waitCause}. */
@@ -111,6 +111,7 @@ final class Slice {
     copy.state = State.SENT;
     copy.connection = connection;
     copy.sendNanos = context.getNanos();
+    copy.sentForForwarding = copy.forwardedCopy != null;
     if (usesCredit && waitCause == WaitCause.PUSH) {
       waitCause = WaitCause.FLOW_CONTROL;
       delayingServerId = copy.link.getServerId();
@@ -120,6 +121,7 @@ final class Slice {
 
   /** With {@code forwarded}, the server has also had the second copy acknowledged. */
   void onAcknowledged(Copy copy, boolean forwarded) {
+    sender.checkLateness(copy);
     Copy forwardedCopy = copy.forwardedCopy;
     copy.forwardedCopy = null;
     recordAcknowledgement(copy);
@@ -211,19 +213,22 @@ final class Slice {
   }
 
   private boolean isSaved() {
-    return countMissingCopies(
-            copy -> copy.state == State.ACKNOWLEDGED && (copy.sync || !needsConfirmation(copy)))
-        == 0;
-  }
-
-  /**
-   * An idle connection outlives a server that lost power. So an acknowledgement counts only if its
-   * server has answered at most one ping interval before the latest one, which is shorter than any
-   * restart and repair. Otherwise the watch has a ping under way.
-   */
-  private boolean needsConfirmation(Copy copy) {
-    return acknowledgementNanos - copy.link.getLastResponseNanos()
-        > ServerLink.PING_INTERVAL.toNanos();
+    for (Copy copy : copies) {
+      if (copy.state == State.ACKNOWLEDGED) {
+        if (copy.sync) {
+          return true;
+        }
+        for (Copy other : copies) {
+          if (other.state == State.ACKNOWLEDGED
+              && other.link.isIndependentOf(copy.link)
+              && copy.isConfirmedFor(other)
+              && other.isConfirmedFor(copy)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   private boolean usesDisk() {
@@ -287,6 +292,8 @@ final class Slice {
       if (copy.state == State.QUEUED) {
         // Late pushes may have left the send limit.
         sender.scheduleSend(copy.queue);
+      } else if (copy.state == State.SENT) {
+        sender.checkLateness(copy);
       }
       if (!isTimely(copy) && countMissingCopies(this::isTimely) > 0) {
         replaceCopy(copy);
@@ -303,7 +310,11 @@ final class Slice {
       case QUEUED -> copy.queue.getDelay();
       case SENT -> sender.classifyDelay(copy.sendNanos, copy.sync);
       case ACKNOWLEDGED ->
-          needsConfirmation(copy) ? sender.classifyDelay(acknowledgementNanos, false) : Delay.NONE;
+          copies.stream()
+              .filter(other -> !copy.isConfirmedFor(other))
+              .map(other -> sender.classifyDelay(other.acknowledgementNanos, false))
+              .max(Comparator.naturalOrder())
+              .orElse(Delay.NONE);
     };
   }
 
@@ -312,10 +323,15 @@ final class Slice {
       addCopy(copy.forwardedCopy);
       copy.forwardedCopy = null;
     }
-    Delay delay =
-        copy.state == State.QUEUED && !lostServer
-            ? copy.queue.getDelay()
-            : sender.classifyDelay(lostServer ? redirectStartNanos : startNanos, copy.sync);
+    long waitStartNanos = lostServer ? redirectStartNanos : startNanos;
+    Delay delay;
+    if (copy.state != State.QUEUED) {
+      delay = sender.classifyDelay(waitStartNanos, copy.sync);
+    } else if (lostServer && copy.queue.isCongested()) {
+      delay = sender.classifyCreditDelay(waitStartNanos);
+    } else {
+      delay = copy.queue.getDelay();
+    }
     if (copy.state != State.QUEUED
         && delay != Delay.OVERDUE
         && countMissingCopies(this::isTimely) > 1) {
@@ -344,7 +360,9 @@ final class Slice {
 
   /** Lets the silence timeouts of several unreachable servers run at the same time. */
   private void watchSparesIfSilent() {
-    if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD) && watch.hasSilentServer()) {
+    if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
+        && watch.hasSilentServer()
+        && !sender.isDelayCommon()) {
       for (int index = 0; index < candidates.getSpareLimit(); index++) {
         watch.add(candidates.getLink(index));
       }
@@ -364,18 +382,16 @@ final class Slice {
     }
   }
 
-  /** A delay is noticed within a quarter of the slice's age, and at most one ping interval. */
+  /** Wakes the slice when a wait for a connection ends, or a copy may have become late. */
   private void scheduleTimer() {
     if (timer == null) {
-      long delayNanos =
-          Math.min(
-              ServerLink.PING_INTERVAL.toNanos(),
-              Math.max(ServerLink.CONNECT_WAIT.toNanos(), (context.getNanos() - startNanos) / 4));
+      boolean awaitsConnection =
+          countMissingCopies() > 0 && !context.hasElapsed(startNanos, ServerLink.PING_INTERVAL);
       timer =
           context
               .loop()
               .schedule(
-                  Duration.ofNanos(delayNanos),
+                  awaitsConnection ? ServerLink.CONNECT_WAIT : ServerLink.PING_INTERVAL,
                   () -> {
                     timer = null;
                     advance();
@@ -406,7 +422,7 @@ final class Slice {
 
   private void recordAcknowledgement(Copy copy) {
     copy.state = State.ACKNOWLEDGED;
-    acknowledgementNanos = Math.max(acknowledgementNanos, copy.link.getLastResponseNanos());
+    copy.acknowledgementNanos = copy.link.getLastResponseNanos();
     delayingServerId = waitCause == WaitCause.PUSH ? copy.link.getServerId() : delayingServerId;
     context
         .listener()

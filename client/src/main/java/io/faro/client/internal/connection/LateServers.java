@@ -1,0 +1,35 @@
+package io.faro.client.internal.connection;
+
+import io.faro.core.Address;
+import java.time.Duration;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The servers at which a push of any application of this client has recently been late. It tells a
+ * slow server from a slow client or fleet. Confined to the client's loop.
+ */
+public final class LateServers {
+  /** A server that stays slow then delays a writer by one hedge delay in 20. */
+  public static final Duration MEMORY = Duration.ofSeconds(10);
+
+  /** A wave and a slow rack may each take 5% of the servers. */
+  private static final int FLEET_DIVISOR = 10;
+
+  /** In the order of the latest record. */
+  private final Map<Address, Long> lateNanosByAddress = new LinkedHashMap<>(16, 0.75f, true);
+
+  public void recordLatePush(ServerLink link, long nowNanos) {
+    lateNanosByAddress.put(link.getMember().address(), nowNanos);
+  }
+
+  /** Returns whether more servers are late than both copies of a slice, or a wave, explain. */
+  public boolean isCommon(int serverCount, long nowNanos) {
+    Iterator<Long> lateNanos = lateNanosByAddress.values().iterator();
+    while (lateNanos.hasNext() && nowNanos - lateNanos.next() >= MEMORY.toNanos()) {
+      lateNanos.remove();
+    }
+    return lateNanosByAddress.size() > Math.max(2, serverCount / FLEET_DIVISOR);
+  }
+}
