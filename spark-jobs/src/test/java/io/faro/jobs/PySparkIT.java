@@ -44,10 +44,11 @@ class PySparkIT {
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
     String submitArguments =
-        "--master local[2] --properties-file '%s' --driver-class-path '%s' --conf spark.ui.enabled=false pyspark-shell"
+        "--master local[2] --properties-file '%s' --driver-class-path '%s' %s pyspark-shell"
             .formatted(
                 environment.getCluster().getSparkPropertiesFile(),
-                Path.of("../spark/target/faro-spark.jar").toAbsolutePath());
+                Path.of("../spark/target/faro-spark.jar").toAbsolutePath(),
+                "--conf spark.ui.enabled=false --conf spark.faro.fallback=false");
     builder.environment().remove("SPARK_HOME");
     builder
         .environment()

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.api.java.JavaRDD;
 import org.junit.jupiter.api.Test;
 
@@ -24,12 +26,22 @@ class ReaderLifeCycleIT {
     spark
         .submitToExecutors(
             (session, context) -> {
-              JavaRDD<String> piped =
-                  shuffle(createIntegers(context, 200_000, 40), 2).keys().pipe("cat");
+              JavaRDD<Integer> keys = shuffle(createIntegers(context, 40_000, 10), 200).keys();
               TaskLog log = TaskLog.attach(context);
-              for (int run = 0; run < 50; run++) {
-                assertThat(piped.take(1)).hasSize(1);
-              }
+              assertThat(keys.pipe("cat").take(1)).hasSize(1);
+              // As with pipe, but each task ends while the other thread reads the last records.
+              keys.foreachPartition(
+                  input -> {
+                    AtomicInteger remaining = new AtomicInteger(200);
+                    CompletableFuture<?> reader =
+                        CompletableFuture.runAsync(
+                            () -> input.forEachRemaining(key -> remaining.decrementAndGet()),
+                            task -> new Thread(task).start());
+                    while (remaining.get() > 0 && !reader.isDone()) {
+                      Thread.onSpinWait();
+                    }
+                    assertThat(remaining.get()).isZero();
+                  });
               assertThat(log.getFailures()).isEmpty();
             })
         .join();

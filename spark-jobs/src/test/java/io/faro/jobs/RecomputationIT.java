@@ -60,7 +60,8 @@ class RecomputationIT {
     eraseServersDuring(
         2,
         (session, context) -> {
-          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          // The failed job leaves cached partitions from both contents.
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2)).cache();
           assertThatThrownBy(waitAfterReading(ids, gate)::collect)
               .hasMessageContaining("is nondeterministic");
           assertAllIds(ids.collect());
@@ -73,8 +74,8 @@ class RecomputationIT {
     eraseServersDuring(
         2,
         (session, context) -> {
-          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
-          // The first two maps of the second shuffle commit after the loss.
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2)).cache();
+          // The first two maps of the second shuffle cache their input, and commit after the loss.
           assertComplete(shuffle(waitAfterReading(ids, gate), 3), ID_COUNT);
         });
   }

@@ -79,14 +79,18 @@ final class RemoteSpark implements AutoCloseable {
         });
   }
 
-  /** Runs in an application with two executor processes, which consecutive such calls share. */
-  CompletableFuture<?> submitToExecutors(Application application) {
+  /** Runs with two executor processes. Consecutive calls with equal settings share them. */
+  CompletableFuture<?> submitToExecutors(Map<String, String> settings, Application application) {
     return submitCall(
         conf -> {
-          SparkSession session = SharedApplication.getOrStart(conf).newSession();
+          SparkSession session = SharedApplication.getOrStart(conf, settings).newSession();
           application.run(session, JavaSparkContext.fromSparkContext(session.sparkContext()));
           return true;
         });
+  }
+
+  CompletableFuture<?> submitToExecutors(Application application) {
+    return submitToExecutors(Map.of(), application);
   }
 
   void runApplication(Map<String, String> settings, Application application) {

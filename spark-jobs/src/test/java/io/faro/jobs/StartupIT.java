@@ -3,6 +3,8 @@ package io.faro.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Map;
@@ -32,6 +34,21 @@ class StartupIT {
   void rejectsSettingAndNamesTheFix(String key, String value, String expectedText) {
     assertThatThrownBy(() -> spark.runApplication(Map.of(key, value), (session, context) -> {}))
         .hasMessageContaining(expectedText);
+  }
+
+  @Test
+  void rejectsCredentialOfAnotherClusterDespiteFallback() throws IOException {
+    try (LocalCluster other =
+        LocalCluster.create(LocalClusterSpec.builder(environment.createDirectory()).build())) {
+      Map<String, String> settings =
+          Map.of(
+              "spark.faro.fallback",
+              "true",
+              "spark.faro.credential-file",
+              other.getClientProperties().get("credential-file"));
+      assertThatThrownBy(() -> spark.runApplication(settings, (session, context) -> {}))
+          .hasMessageContaining("Cannot register with Faro");
+    }
   }
 
   @Test

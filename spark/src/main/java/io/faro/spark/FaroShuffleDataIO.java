@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The value of {@code spark.shuffle.sort.io.plugin.class}. It ties the Faro application to the
- * Spark application, and tells the scheduler that losing an executor loses no shuffle data.
+ * Spark application, and tells the scheduler whether losing an executor loses shuffle data.
  */
 public final class FaroShuffleDataIO extends LocalDiskShuffleDataIO {
   public FaroShuffleDataIO(SparkConf conf) {
@@ -43,9 +43,10 @@ public final class FaroShuffleDataIO extends LocalDiskShuffleDataIO {
       return super.initializeApplication();
     }
 
+    /** The scheduler asks again whenever an executor is lost. */
     @Override
     public boolean supportsReliableStorage() {
-      return true;
+      return driver == null || !driver.hasBuiltInShuffle();
     }
 
     @Override

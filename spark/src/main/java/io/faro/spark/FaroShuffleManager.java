@@ -5,6 +5,7 @@ import io.faro.core.config.Configuration;
 import io.faro.spark.codec.ChunkFormat;
 import io.faro.spark.driver.FaroDriver;
 import io.faro.spark.read.FaroShuffleReader;
+import io.faro.spark.read.MapOutputs;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskSerializers;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The value of {@code spark.shuffle.manager}.
  *
- * <p>The superclass supplies the interface that each Spark version requires, and a block resolver.
- * Its writers and readers are never used.
+ * <p>The superclass supplies the interface that each Spark version requires, a block resolver, and
+ * the writers and readers of shuffles that have fallen back.
  */
 public final class FaroShuffleManager extends SortShuffleManager {
   private final SparkConf conf;
@@ -51,6 +52,7 @@ public final class FaroShuffleManager extends SortShuffleManager {
 
   /** Registers the application with the cluster. */
   FaroDriver startDriver() throws IOException {
+    SparkSettings.enableShuffleTracking(conf, options);
     FaroDriver started = FaroDriver.start(getClient(), options, SparkEnv.get());
     driver = started;
     return started;
@@ -70,7 +72,14 @@ public final class FaroShuffleManager extends SortShuffleManager {
   @Override
   public <K, V> ShuffleWriter<K, V> getWriter(
       ShuffleHandle handle, long mapId, TaskContext context, ShuffleWriteMetricsReporter metrics) {
-    return new FaroShuffleWriter<>(createTaskShuffle(handle, context), mapId, metrics);
+    FaroShuffleHandle faroHandle = (FaroShuffleHandle) handle;
+    if (faroHandle.getPlacement().isBuiltIn()) {
+      // This only selects one of Spark's three writers.
+      ShuffleHandle builtInHandle =
+          super.registerShuffle(handle.shuffleId(), faroHandle.dependency());
+      return super.getWriter(builtInHandle, mapId, context, metrics);
+    }
+    return new FaroShuffleWriter<>(createTaskShuffle(faroHandle, context), mapId, metrics);
   }
 
   @Override
@@ -83,11 +92,16 @@ public final class FaroShuffleManager extends SortShuffleManager {
       TaskContext context,
       ShuffleReadMetricsReporter metrics) {
     ReadRange range = new ReadRange(startMapIndex, endMapIndex, startPartition, endPartition);
-    return new FaroShuffleReader<>(createTaskShuffle(handle, context), range, metrics);
+    FaroShuffleHandle faroHandle = (FaroShuffleHandle) handle;
+    MapOutputs outputs = MapOutputs.load(faroHandle, range, context);
+    if (faroHandle.getPlacement().isBuiltIn()) {
+      return super.getReader(
+          handle, startMapIndex, endMapIndex, startPartition, endPartition, context, metrics);
+    }
+    return new FaroShuffleReader<>(createTaskShuffle(faroHandle, context), outputs, range, metrics);
   }
 
-  private TaskShuffle createTaskShuffle(ShuffleHandle sparkHandle, TaskContext context) {
-    FaroShuffleHandle handle = (FaroShuffleHandle) sparkHandle;
+  private TaskShuffle createTaskShuffle(FaroShuffleHandle handle, TaskContext context) {
     return new TaskShuffle(
         getClient(), getChunkFormat(), handle, serializers.getSerializer(handle), context);
   }
@@ -96,7 +110,7 @@ public final class FaroShuffleManager extends SortShuffleManager {
   @Override
   public boolean unregisterShuffle(int shuffleId) {
     serializers.removeShuffle(shuffleId);
-    return true;
+    return super.unregisterShuffle(shuffleId);
   }
 
   @Override

@@ -48,6 +48,16 @@ final class SparkSettings {
     }
   }
 
+  /**
+   * With fallback, dynamic allocation must keep the executors that hold built-in shuffle files.
+   * Tracking keeps no executor for a shuffle in Faro, so it replaces even an explicit false.
+   */
+  static void enableShuffleTracking(SparkConf conf, Configuration options) {
+    if (options.get(PluginOptions.FALLBACK)) {
+      conf.set("spark.dynamicAllocation.shuffleTracking.enabled", "true");
+    }
+  }
+
   private void checkSparkSettings() {
     String dataIoClass = FaroShuffleDataIO.class.getName();
     if (!conf.get(DATA_IO_KEY, "").strip().equals(dataIoClass)) {
@@ -57,12 +67,6 @@ final class SparkSettings {
     requireFalse("spark.shuffle.push.enabled", false, "Faro replaces Spark's push-based shuffle");
     requireFalse(
         "spark.shuffle.useOldFetchProtocol", false, "it gives all attempts of a map the same id");
-    if (conf.getBoolean("spark.dynamicAllocation.enabled", false)) {
-      requireFalse(
-          "spark.dynamicAllocation.shuffleTracking.enabled",
-          true,
-          "it keeps idle executors that hold no shuffle data");
-    }
     if (conf.getBoolean("spark.storage.decommission.enabled", false)) {
       requireFalse(
           "spark.storage.decommission.shuffleBlocks.enabled",

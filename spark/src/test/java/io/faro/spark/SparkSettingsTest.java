@@ -35,7 +35,6 @@ class SparkSettingsTest {
   @CsvSource({
     "spark.shuffle.push.enabled, spark.shuffle.push.enabled",
     "spark.shuffle.useOldFetchProtocol, spark.shuffle.useOldFetchProtocol",
-    "spark.dynamicAllocation.enabled, spark.dynamicAllocation.shuffleTracking.enabled",
     "spark.storage.decommission.enabled, spark.storage.decommission.shuffleBlocks.enabled",
     "spark.shuffle.service.enabled, spark.shuffle.service.removeShuffle",
   })

@@ -4,11 +4,12 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.apache.spark.Aggregator;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
-import org.apache.spark.executor.TaskMetrics;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.MapStatus$;
 import org.apache.spark.serializer.Serializer;
@@ -16,7 +17,6 @@ import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.util.collection.ExternalSorter;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
-import scala.collection.Iterator;
 import scala.collection.Seq;
 import scala.math.Ordering;
 
@@ -104,10 +104,13 @@ public final class SparkVersions {
     }
   }
 
-  /** The return type of {@code accumulators} differs between Scala 2.12 and 2.13. */
-  public static Iterator<?> iterateAccumulators(TaskMetrics metrics) {
+  /** Calls a getter that returns a {@code Seq}, a type that differs between Scala 2.12 and 2.13. */
+  public static <T> List<T> getSequence(Object owner, String getterName, Class<T> elementType) {
     try {
-      return ((Seq<?>) TaskMetrics.class.getMethod("accumulators").invoke(metrics)).iterator();
+      Seq<?> sequence = (Seq<?>) owner.getClass().getMethod(getterName).invoke(owner);
+      List<T> elements = new ArrayList<>();
+      sequence.iterator().foreach(element -> elements.add(elementType.cast(element)));
+      return elements;
     } catch (ReflectiveOperationException e) {
       throw propagateFailure(e);
     }

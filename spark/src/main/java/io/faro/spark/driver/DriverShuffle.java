@@ -1,13 +1,11 @@
 package io.faro.spark.driver;
 
-import io.faro.client.ShuffleHandle;
 import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.shuffle.Placement;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
-import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.scheduler.ResultStage;
 
 /**
@@ -15,11 +13,10 @@ import org.apache.spark.scheduler.ResultStage;
  * a shuffle when its dependency is garbage collected. Thread-safe.
  */
 final class DriverShuffle implements FaroShuffleHandle.Owner {
-  private final int id;
   private final ShuffleDependency<Object, Object, Object> dependency;
-  private final MapOutputTrackerMaster tracker;
-  private final ShuffleHandle clientHandle;
-  private final byte[] encodedClientHandle;
+  private final ShuffleOutputs outputs;
+  private final ShufflePlacer placer;
+  private final CachedReaders cachedReaders;
 
   /**
    * The digest that each consumer's successful tasks have read. A consumer is a result stage, or
@@ -30,59 +27,47 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
   private volatile boolean rollbackPending;
 
   DriverShuffle(
-      int id,
       ShuffleDependency<Object, Object, Object> dependency,
-      MapOutputTrackerMaster tracker,
-      ShuffleHandle clientHandle) {
-    this.id = id;
+      ShuffleOutputs outputs,
+      ShufflePlacer placer) {
     this.dependency = dependency;
-    this.tracker = tracker;
-    this.clientHandle = clientHandle;
-    this.encodedClientHandle = clientHandle.encode();
+    this.outputs = outputs;
+    this.placer = placer;
+    this.cachedReaders = new CachedReaders(dependency);
   }
 
   int getId() {
-    return id;
+    return outputs.shuffleId();
   }
 
   ShuffleDependency<Object, Object, Object> getDependency() {
     return dependency;
   }
 
-  ShuffleHandle getClientHandle() {
-    return clientHandle;
+  ShuffleOutputs getOutputs() {
+    return outputs;
+  }
+
+  ShufflePlacer getPlacer() {
+    return placer;
+  }
+
+  CachedReaders getCachedReaders() {
+    return cachedReaders;
   }
 
   @Override
-  public byte[] prepareStageAttempt() {
+  public Placement prepareStageAttempt() {
     if (rollbackPending) {
       rollbackPending = false;
-      unregisterOutputs();
+      outputs.unregisterAll();
     }
-    return encodedClientHandle;
+    return placer.selectPlacement();
   }
 
   /** Unregisters all outputs before the next stage attempt that writes or reads them. */
   void scheduleRollback() {
     rollbackPending = true;
-  }
-
-  boolean hasOutputs() {
-    return tracker.getNumAvailableOutputs(id) > 0;
-  }
-
-  /** Returns the status of each map, or null where it has no output. */
-  MapStatus[] copyStatuses() {
-    return tracker
-        .shuffleStatuses()
-        .get(id)
-        .fold(() -> new MapStatus[0], status -> status.withMapStatuses(array -> array.clone()));
-  }
-
-  void unregisterOutputs() {
-    if (hasOutputs()) {
-      tracker.unregisterAllMapAndMergeOutput(id);
-    }
   }
 
   synchronized List<Object> listConsumers() {

@@ -1,8 +1,6 @@
 package io.faro.spark.driver;
 
-import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
-import io.faro.client.Blocking;
 import io.faro.client.ClientOptions;
 import io.faro.client.FaroClient;
 import io.faro.client.FaroException;
@@ -19,85 +17,131 @@ import io.faro.transport.auth.ReloadingValue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkContext;
-import org.apache.spark.SparkContext$;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.api.python.PairwiseRDD;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.util.Utils;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import scala.Option;
+import org.jspecify.annotations.Nullable;
 
-/** The Faro application of a Spark driver. Spark's map output tracker records the commits. */
+/** The plugin's part of a Spark driver. Spark's map output tracker records the commits. */
 public final class FaroDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(FaroDriver.class);
-  private static final int END_TIMEOUT_SECONDS = 5;
+  private static final String LISTENER_QUEUE = "faro";
 
-  private final Application application;
+  private final ClusterSession cluster;
   private final Durability durability;
   private final boolean digestEnabled;
-  private final MapOutputTrackerMaster tracker;
   private final ShuffleRegistry shuffles = new ShuffleRegistry();
+  private final FallbackMetrics metrics = new FallbackMetrics();
 
-  private FaroDriver(
-      Application application, Configuration options, MapOutputTrackerMaster tracker) {
-    this.application = application;
+  /** Known from the first shuffle on. Spark starts the plugin inside the context's constructor. */
+  private volatile @Nullable SparkContext context;
+
+  private FaroDriver(ClusterSession cluster, Configuration options) {
+    this.cluster = cluster;
     this.durability = options.get(ClientOptions.DURABILITY);
     this.digestEnabled = options.get(PluginOptions.DIGEST);
-    this.tracker = tracker;
   }
 
-  /** Registers the application and starts to accept loss reports. */
+  /** Registers the application and starts to accept the reports of tasks. */
   public static FaroDriver start(FaroClient client, Configuration options, SparkEnv env)
       throws IOException {
     List<Address> coordinators = options.get(ClientOptions.COORDINATORS);
     Path credentialFile = options.get(ClientOptions.CREDENTIAL_FILE);
     Supplier<Credential> credential = ReloadingValue.of(credentialFile, Credential::load);
-    Durability durability = options.get(ClientOptions.DURABILITY);
     ApplicationInfo info =
         new ApplicationInfo(
             env.conf().get("spark.app.name"),
             Utils.getCurrentUserName(),
             env.conf().getAppId(),
-            durability);
-    Application application;
+            options.get(ClientOptions.DURABILITY));
+    ClusterSession cluster =
+        new ClusterSession(
+            () -> client.registerApplication(coordinators, credential, info),
+            options.get(PluginOptions.FALLBACK));
     try {
-      application = Blocking.await(client.registerApplication(coordinators, credential, info));
+      cluster.start();
     } catch (FaroException e) {
       throw new FaroException(
           "Cannot register with Faro; check spark.faro.coordinators %s and spark.faro.credential-file %s: %s"
               .formatted(coordinators, credentialFile, e.getMessage()),
           e);
     }
-    LOG.info("Registered as Faro application {}", application.getApplicationId());
-    MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) env.mapOutputTracker();
-    FaroDriver driver = new FaroDriver(application, options, tracker);
-    LossEndpoint.start(env.rpcEnv(), new LossRecovery(client, tracker, driver.shuffles));
+    FaroDriver driver = new FaroDriver(cluster, options);
+    LossRecovery recovery = new LossRecovery(client, driver.shuffles);
+    env.rpcEnv()
+        .setupEndpoint(
+            DriverEndpoint.NAME, new DriverEndpoint(env.rpcEnv(), driver.shuffles, recovery));
+    env.metricsSystem().registerSource(driver.metrics);
     return driver;
   }
 
   public FaroShuffleHandle registerShuffle(
       int shuffleId, ShuffleDependency<Object, Object, Object> dependency) {
+    SparkContext current = dependency.rdd().context();
+    attachListeners(current);
     ShuffleSpec spec =
         ShuffleSpec.ofMapCount(
             shuffleId,
             dependency.partitioner().numPartitions(),
             dependency.rdd().getNumPartitions(),
             durability);
+    ShuffleOutputs outputs =
+        new ShuffleOutputs((MapOutputTrackerMaster) current.env().mapOutputTracker(), shuffleId);
     DriverShuffle shuffle =
-        new DriverShuffle(shuffleId, dependency, tracker, application.registerShuffle(spec));
+        new DriverShuffle(
+            dependency, outputs, new ShufflePlacer(spec, current, cluster, outputs, metrics));
     shuffles.addShuffle(shuffle);
-    SparkContext context = dependency.rdd().context();
-    ReadConsistency consistency = new ReadConsistency(context.dagScheduler(), tracker, shuffles);
+    ReadConsistency consistency = new ReadConsistency(current.dagScheduler(), shuffles);
     ReadDigest readDigest = new ReadDigest(shuffleId, read -> consistency.checkRead(shuffle, read));
-    context.register(readDigest);
+    current.register(readDigest);
     return new FaroShuffleHandle(dependency, selectDigestMode(dependency), readDigest, shuffle);
+  }
+
+  /** Returns whether executors may hold map outputs. */
+  public boolean hasBuiltInShuffle() {
+    return shuffles.listShuffles().stream().anyMatch(shuffle -> shuffle.getPlacer().isBuiltIn());
+  }
+
+  /** Deletes what has been written so far. Spark SQL may compute the same shuffle again. */
+  public void deleteShuffle(int shuffleId) {
+    SparkContext current = context;
+    DriverShuffle shuffle = shuffles.findShuffle(shuffleId).orElse(null);
+    if (shuffle != null) {
+      shuffle.getPlacer().deleteOutputs();
+    } else if (current != null) {
+      shuffles.removeShuffle(shuffleId);
+      cluster
+          .findApplication()
+          .ifPresent(application -> ShufflePlacer.deleteBlocks(application, shuffleId, current));
+    }
+  }
+
+  /** Ends the application, which deletes its data. */
+  public void stop() {
+    cluster.stop();
+  }
+
+  private synchronized void attachListeners(SparkContext current) {
+    if (context != null) {
+      return;
+    }
+    context = current;
+    int copyCount = durability == Durability.DISK ? 1 : 2;
+    current
+        .listenerBus()
+        .addToQueue(new FinishedQueryCleaner(shuffles, cluster, copyCount), LISTENER_QUEUE);
+    if (current.executorAllocationManager().isDefined()) {
+      current
+          .listenerBus()
+          .addToQueue(
+              new ExecutorReleaser(
+                  shuffles, current.executorAllocationManager().get().executorMonitor()),
+              LISTENER_QUEUE);
+    }
   }
 
   private DigestMode selectDigestMode(ShuffleDependency<?, ?, ?> dependency) {
@@ -106,23 +150,5 @@ public final class FaroDriver {
     }
     RDD<?> rdd = dependency.rdd();
     return rdd instanceof PairwiseRDD ? DigestMode.PICKLED_ROWS : DigestMode.RECORDS;
-  }
-
-  /** Deletes what has been written so far. Spark SQL may compute the same shuffle again. */
-  public void deleteShuffle(int shuffleId) {
-    Option<SparkContext> context = SparkContext$.MODULE$.getActive();
-    if (context.isDefined() && context.get().taskScheduler() instanceof TaskSchedulerImpl tasks) {
-      shuffles.removeIfCollected(shuffleId);
-      application.deleteShuffle(shuffleId, tasks.newTaskId());
-    }
-  }
-
-  /** Ends the application, which deletes its data. */
-  public void stop() {
-    try {
-      Blocking.await(application.end().copy().orTimeout(END_TIMEOUT_SECONDS, TimeUnit.SECONDS));
-    } catch (IOException e) {
-      LOG.warn("Cannot end the Faro application; its data is deleted when its lease expires", e);
-    }
   }
 }

@@ -6,6 +6,7 @@ import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.Placement;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
@@ -14,9 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.rdd.RDD;
@@ -39,17 +38,15 @@ final class LossRecovery {
   /** How long one request of the search waits for a server that is down. */
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int PAIRS_PER_REQUEST = 1 << 19;
+  private static final int PAIRS_PER_REQUEST = 1 << 17;
 
   private static final int MAX_CONCURRENT_SEARCHES = 8;
 
   private final FaroClient client;
-  private final MapOutputTrackerMaster tracker;
   private final ShuffleRegistry shuffles;
 
-  LossRecovery(FaroClient client, MapOutputTrackerMaster tracker, ShuffleRegistry shuffles) {
+  LossRecovery(FaroClient client, ShuffleRegistry shuffles) {
     this.client = client;
-    this.tracker = tracker;
     this.shuffles = shuffles;
   }
 
@@ -62,7 +59,7 @@ final class LossRecovery {
       int shuffleId, Set<Long> reportedAttemptIds, Set<Integer> stageShuffleIds) {
     DriverShuffle reported = shuffles.findShuffle(shuffleId).orElse(null);
     if (reported == null
-        || findMapIndexes(reported.copyStatuses(), reportedAttemptIds).length == 0) {
+        || countMaps(reported.getOutputs().copyStatuses(), reportedAttemptIds) == 0) {
       return;
     }
     long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
@@ -88,24 +85,30 @@ final class LossRecovery {
   /** Attempt ids are unique in an application, so those of another shuffle match no map. */
   private void recoverShuffle(
       DriverShuffle shuffle, Set<Long> reportedAttemptIds, long deadlineNanos) {
-    MapStatus[] statuses = shuffle.copyStatuses();
+    Placement placement = shuffle.getPlacer().findLivePlacement().orElse(null);
+    if (placement == null || placement.isBuiltIn()) {
+      return;
+    }
+    ShuffleOutputs outputs = shuffle.getOutputs();
+    MapStatus[] statuses =
+        Arrays.stream(outputs.copyStatuses())
+            .filter(status -> status != null && placement.canRead(status))
+            .toArray(MapStatus[]::new);
     Set<Long> lostAttemptIds = new HashSet<>(reportedAttemptIds);
-    searchLostAttempts(shuffle.getClientHandle(), statuses, lostAttemptIds, deadlineNanos);
-    int[] mapIndexes = findMapIndexes(statuses, lostAttemptIds);
-    if (mapIndexes.length == 0) {
+    searchLostAttempts(placement.decodeClientHandle(), statuses, lostAttemptIds, deadlineNanos);
+    long lostMapCount = countMaps(statuses, lostAttemptIds);
+    if (lostMapCount == 0) {
       return;
     }
     LOG.warn(
-        "Shuffle {} has lost blocks of {} of its {} maps",
+        "Shuffle {} has lost blocks of {} of its {} map outputs",
         shuffle.getId(),
-        mapIndexes.length,
+        lostMapCount,
         statuses.length);
     if (mustRunMapsTogether(shuffle.getDependency())) {
-      shuffle.unregisterOutputs();
-      return;
-    }
-    for (int mapIndex : mapIndexes) {
-      tracker.unregisterMapOutput(shuffle.getId(), mapIndex, statuses[mapIndex].location());
+      outputs.unregisterAll();
+    } else {
+      outputs.unregisterIf(status -> lostAttemptIds.contains(status.mapId()));
     }
   }
 
@@ -116,10 +119,10 @@ final class LossRecovery {
             && !SparkVersions.retriesOnChecksumMismatch(dependency));
   }
 
-  private static int[] findMapIndexes(MapStatus[] statuses, Set<Long> attemptIds) {
-    return IntStream.range(0, statuses.length)
-        .filter(index -> statuses[index] != null && attemptIds.contains(statuses[index].mapId()))
-        .toArray();
+  private static long countMaps(MapStatus[] statuses, Set<Long> attemptIds) {
+    return Arrays.stream(statuses)
+        .filter(status -> status != null && attemptIds.contains(status.mapId()))
+        .count();
   }
 
   /** Adds to {@code lostAttemptIds} until all partitions are searched or the timeout expires. */
@@ -129,7 +132,7 @@ final class LossRecovery {
     for (int start = 0; start < partitions.length && System.nanoTime() - deadlineNanos < 0; ) {
       List<MapStatus> remaining =
           Arrays.stream(statuses)
-              .filter(status -> status != null && !lostAttemptIds.contains(status.mapId()))
+              .filter(status -> !lostAttemptIds.contains(status.mapId()))
               .toList();
       if (remaining.isEmpty()) {
         return;

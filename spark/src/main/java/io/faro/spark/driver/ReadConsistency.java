@@ -4,8 +4,9 @@ import io.faro.spark.shuffle.ReadDigest;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.DAGScheduler;
 import org.apache.spark.scheduler.ResultStage;
 import org.apache.spark.scheduler.ShuffleMapStage;
@@ -17,7 +18,8 @@ import scala.Option;
 /**
  * Keeps a job from combining two contents of a nondeterministic shuffle. When a task succeeds with
  * another digest than earlier tasks, everything derived from the earlier content is discarded: map
- * outputs are recomputed, and a running job that has delivered results fails.
+ * outputs and partly cached RDDs are recomputed, and a running job that has delivered results
+ * fails.
  *
  * <p>Confined to the scheduler's thread.
  */
@@ -25,13 +27,10 @@ final class ReadConsistency {
   private static final Logger LOG = LoggerFactory.getLogger(ReadConsistency.class);
 
   private final DAGScheduler scheduler;
-  private final MapOutputTrackerMaster tracker;
   private final ShuffleRegistry shuffles;
 
-  ReadConsistency(
-      DAGScheduler scheduler, MapOutputTrackerMaster tracker, ShuffleRegistry shuffles) {
+  ReadConsistency(DAGScheduler scheduler, ShuffleRegistry shuffles) {
     this.scheduler = scheduler;
-    this.tracker = tracker;
     this.shuffles = shuffles;
   }
 
@@ -48,19 +47,25 @@ final class ReadConsistency {
         .listConsumersOfOtherContent(read.digest())
         .forEach(consumer -> discardResults(consumer, input, discarded));
     input.recordRead(reader, read.digest());
-    if (discarded.isEmpty()) {
+    List<RDD<?>> staleRdds = input.getCachedReaders().recordRead(stage, read);
+    if (discarded.isEmpty() && staleRdds.isEmpty()) {
       return;
     }
-    // Spark keeps serving an old status after a late task has replaced it.
-    tracker.shuffleStatuses().apply(input.getId()).invalidateSerializedMapOutputStatusCache();
-    tracker.incrementEpoch();
-    if (hasAncestorIn(stage, discarded)) {
-      // This task has also read data that was derived from the earlier content.
+    input.getOutputs().invalidateExecutorCaches();
+    if (!staleRdds.isEmpty() || hasAncestorIn(stage, discarded)) {
+      // Tasks of this stage also read data that was derived from the earlier content.
       if (reader instanceof DriverShuffle output) {
         output.scheduleRollback();
       } else {
         abortJob(stage, input);
       }
+    }
+    for (RDD<?> rdd : staleRdds) {
+      LOG.warn(
+          "Dropping the cached partitions of RDD {}, because the content of shuffle {} has changed",
+          rdd.id(),
+          input.getId());
+      rdd.context().env().blockManager().master().removeRdd(rdd.id(), true);
     }
   }
 
@@ -75,12 +80,12 @@ final class ReadConsistency {
 
   private void discardResults(Object consumer, DriverShuffle cause, Set<Object> discarded) {
     if (consumer instanceof DriverShuffle output) {
-      if (output.hasOutputs() && discarded.add(output)) {
+      if (output.getOutputs().getCount() > 0 && discarded.add(output)) {
         LOG.warn(
             "Recomputing shuffle {}, because it depends on shuffle {}, whose content has changed",
             output.getId(),
             cause.getId());
-        output.unregisterOutputs();
+        output.getOutputs().unregisterAll();
         output.listConsumers().forEach(next -> discardResults(next, cause, discarded));
       }
     } else if (consumer instanceof ResultStage stage && stage.activeJob().isDefined()) {
@@ -99,12 +104,16 @@ final class ReadConsistency {
   }
 
   private void abortJob(Stage stage, DriverShuffle cause) {
+    String change =
+        cause.getPlacer().isBuiltIn()
+            ? "has fallen back to the built-in shuffle, where recomputed maps may write"
+            : "is nondeterministic: recomputed maps wrote";
     scheduler.abortStage(
         stage,
-        ("Shuffle %d is nondeterministic: recomputed maps wrote other records than their lost"
-                + " attempts, which finished tasks of this job have read. The result could miss or"
-                + " repeat records. Run the job again, or checkpoint the input of the shuffle (%s).")
-            .formatted(cause.getId(), cause.getDependency().rdd().getCreationSite()),
+        ("Shuffle %d %s other records than their lost attempts, which finished tasks of this job"
+                + " have read. The result could miss or repeat records. Run the job again, or"
+                + " checkpoint the input of the shuffle (%s).")
+            .formatted(cause.getId(), change, cause.getDependency().rdd().getCreationSite()),
         Option.empty());
   }
 }

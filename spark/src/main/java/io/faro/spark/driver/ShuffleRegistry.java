@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.apache.spark.scheduler.StageInfo;
 
 /** The shuffles of a driver that have not been garbage collected. Thread-safe. */
 final class ShuffleRegistry {
@@ -25,8 +26,14 @@ final class ShuffleRegistry {
     return shuffles.values().stream().map(WeakReference::get).filter(Objects::nonNull).toList();
   }
 
-  void removeIfCollected(int shuffleId) {
-    shuffles.computeIfPresent(
-        shuffleId, (id, reference) -> reference.refersTo(null) ? null : reference);
+  /** Returns the shuffle that {@code stage} writes. */
+  Optional<DriverShuffle> findOutputOf(StageInfo stage) {
+    return stage.shuffleDepId().isEmpty()
+        ? Optional.empty()
+        : findShuffle((Integer) stage.shuffleDepId().get());
+  }
+
+  void removeShuffle(int shuffleId) {
+    shuffles.remove(shuffleId);
   }
 }

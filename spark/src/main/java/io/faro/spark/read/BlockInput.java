@@ -4,7 +4,7 @@ import io.faro.client.BlockingReader;
 import io.faro.client.FaroException;
 import io.faro.client.MissingDataException;
 import io.faro.client.ReadRequest;
-import io.faro.spark.driver.LossEndpoint;
+import io.faro.spark.driver.DriverClient;
 import io.faro.spark.shuffle.FetchFailures;
 import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskShuffle;
@@ -100,6 +100,11 @@ final class BlockInput extends InputStream {
         }
       } catch (MissingDataException e) {
         throw failFetch(e);
+      } catch (FaroException e) {
+        if (outputs != null) {
+          new DriverClient(shuffle.handle(), context).reportReadFailure(e);
+        }
+        throw e;
       }
       openNextBatch();
     }
@@ -110,12 +115,7 @@ final class BlockInput extends InputStream {
   }
 
   private AssertionError failFetch(MissingDataException cause) {
-    try {
-      LossEndpoint.reportLoss(cause, context);
-    } catch (IOException e) {
-      // The next stage attempt reports the loss again.
-      cause.addSuppressed(e);
-    }
+    new DriverClient(shuffle.handle(), context).reportLoss(cause);
     return FetchFailures.failTask(
         cause.getShuffleId(), cause.getPartition(), cause.toString(), cause);
   }

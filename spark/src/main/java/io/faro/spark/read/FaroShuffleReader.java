@@ -21,14 +21,19 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
   private final TaskShuffle shuffle;
   private final ShuffleDependency<Object, Object, Object> dependency;
   private final TaskContext context;
+  private final MapOutputs outputs;
   private final ReadRange range;
   private final ShuffleReadMetricsReporter metrics;
 
   public FaroShuffleReader(
-      TaskShuffle shuffle, ReadRange range, ShuffleReadMetricsReporter metrics) {
+      TaskShuffle shuffle,
+      MapOutputs outputs,
+      ReadRange range,
+      ShuffleReadMetricsReporter metrics) {
     this.shuffle = shuffle;
     this.dependency = shuffle.handle().dependency();
     this.context = shuffle.context();
+    this.outputs = outputs;
     this.range = range;
     this.metrics = metrics;
   }
@@ -36,7 +41,6 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
   @Override
   @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
   public Iterator<Product2<K, C>> read() {
-    MapOutputs outputs = MapOutputs.load(shuffle.handle(), range, context);
     BlockInput input = new BlockInput(shuffle, outputs, range, metrics);
     context.addTaskCompletionListener((TaskCompletionListener) ignored -> input.close());
     input.openNextBatch();

@@ -5,6 +5,7 @@ import io.faro.core.Hashing;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
 import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.Placement;
 import io.faro.spark.shuffle.ReadDigest;
 import io.faro.spark.shuffle.ReadRange;
 import java.util.Arrays;
@@ -23,7 +24,7 @@ import scala.Option;
  * <p>It reads the statuses directly, because {@code getMapSizesByExecutorId} allocates several
  * objects and does a hash lookup per stream.
  */
-final class MapOutputs {
+public final class MapOutputs {
   /** An executor's cache can be cleared between the fetch of the statuses and their use. */
   private static final int MAX_LOOKUP_COUNT = 10;
 
@@ -34,10 +35,17 @@ final class MapOutputs {
   }
 
   /** Takes a snapshot, and records the digest of the whole shuffle as read by the task. */
-  static MapOutputs load(FaroShuffleHandle handle, ReadRange range, TaskContext context) {
+  public static MapOutputs load(FaroShuffleHandle handle, ReadRange range, TaskContext context) {
     int shuffleId = handle.shuffleId();
     MapStatus[] statuses = getStatuses(shuffleId, range.startPartition());
-    ReadDigest.Read read = new ReadDigest.Read(context.stageId(), computeDigest(statuses));
+    Placement placement = handle.getPlacement();
+    if (!Arrays.stream(statuses).allMatch(placement::canRead)) {
+      throw FetchFailures.failTask(
+          shuffleId, range.startPartition(), "the shuffle has moved to or from Faro", null);
+    }
+    // The built-in shuffle has no digest, so only a move to or from it counts as a change.
+    long digest = placement.isBuiltIn() ? 0 : computeDigest(statuses);
+    ReadDigest.Read read = new ReadDigest.Read(context.stageId(), digest);
     if (!handle.getReadDigest().value().orElse(read).equals(read)) {
       throw FetchFailures.failTask(
           shuffleId,

@@ -3,6 +3,7 @@ package io.faro.spark.shuffle;
 import io.faro.client.ShuffleHandle;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
+import java.util.Objects;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.shuffle.BaseShuffleHandle;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +14,8 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
 
   /** The driver's state of the shuffle. */
   public interface Owner {
-    /** Runs before each stage attempt. Returns the encoded client handle that its tasks use. */
-    byte[] prepareStageAttempt();
+    /** Runs before each stage attempt. Returns the placement that its tasks use. */
+    Placement prepareStageAttempt();
   }
 
   private final DigestMode digestMode;
@@ -23,7 +24,7 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
   /** Null in a task's copy. */
   private final transient @Nullable Owner owner;
 
-  private byte[] encodedClientHandle = new byte[0];
+  private volatile @Nullable Placement placement;
 
   public FaroShuffleHandle(
       ShuffleDependency<Object, Object, Object> dependency,
@@ -36,8 +37,13 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
     this.owner = owner;
   }
 
+  public Placement getPlacement() {
+    refreshPlacement();
+    return Objects.requireNonNull(placement);
+  }
+
   public ShuffleHandle getClientHandle() {
-    return ShuffleHandle.decode(refreshClientHandle());
+    return getPlacement().decodeClientHandle();
   }
 
   public DigestMode getDigestMode() {
@@ -48,15 +54,14 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
     return readDigest;
   }
 
-  private byte[] refreshClientHandle() {
+  private void refreshPlacement() {
     if (owner != null) {
-      encodedClientHandle = owner.prepareStageAttempt();
+      placement = owner.prepareStageAttempt();
     }
-    return encodedClientHandle;
   }
 
   private void writeObject(ObjectOutputStream output) throws IOException {
-    refreshClientHandle();
+    refreshPlacement();
     output.defaultWriteObject();
   }
 }

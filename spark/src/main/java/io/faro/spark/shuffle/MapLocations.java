@@ -25,6 +25,11 @@ public final class MapLocations {
         Option.apply(Long.toUnsignedString(digest, Character.MAX_RADIX)));
   }
 
+  /** Returns false for an output of the built-in shuffle. */
+  public static boolean isInFaro(BlockManagerId location) {
+    return location.executorId().equals(EXECUTOR_ID);
+  }
+
   public static int getLocationHint(BlockManagerId location) {
     return location.port() - 1;
   }

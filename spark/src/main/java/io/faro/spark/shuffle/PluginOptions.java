@@ -15,8 +15,15 @@ public final class PluginOptions {
           "true",
           "Whether to detect a recomputed map whose records differ from those that reducers have read.");
 
+  public static final Option<Boolean> FALLBACK =
+      new Option<>(
+          "fallback",
+          Values::parseBoolean,
+          "true",
+          "Whether a shuffle uses Spark's built-in shuffle while the cluster is unreachable, full or over quota.");
+
   public static final List<Option<?>> ALL =
-      Stream.concat(ClientOptions.ALL.stream(), Stream.of(DIGEST)).toList();
+      Stream.concat(ClientOptions.ALL.stream(), Stream.of(DIGEST, FALLBACK)).toList();
 
   private PluginOptions() {}
 }

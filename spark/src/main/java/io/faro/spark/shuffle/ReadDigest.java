@@ -2,10 +2,10 @@ package io.faro.spark.shuffle;
 
 import io.faro.spark.compat.SparkVersions;
 import java.io.Serializable;
-import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.apache.spark.TaskContext;
 import org.apache.spark.util.AccumulatorV2;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +34,10 @@ public final class ReadDigest extends AccumulatorV2<ReadDigest.Read, Optional<Re
 
   /** Returns the shuffles that a task's stage reads or writes. Each handle has one accumulator. */
   public static Set<Integer> listShuffleIds(TaskContext context) {
-    Set<Integer> shuffleIds = new HashSet<>();
-    SparkVersions.iterateAccumulators(context.taskMetrics())
-        .foreach(next -> next instanceof ReadDigest own && shuffleIds.add(own.shuffleId));
-    return shuffleIds;
+    return SparkVersions.getSequence(context.taskMetrics(), "accumulators", Object.class).stream()
+        .filter(ReadDigest.class::isInstance)
+        .map(accumulator -> ((ReadDigest) accumulator).shuffleId)
+        .collect(Collectors.toSet());
   }
 
   public int getShuffleId() {

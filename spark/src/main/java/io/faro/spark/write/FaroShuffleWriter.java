@@ -5,6 +5,7 @@ import io.faro.client.MapCommit;
 import io.faro.client.ShuffleSpec;
 import io.faro.spark.codec.ChunkEncoder;
 import io.faro.spark.compat.SparkVersions;
+import io.faro.spark.driver.DriverClient;
 import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
@@ -38,6 +39,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   private final long mapId;
   private final TaskContext context;
   private final ShuffleWriteMetricsReporter metrics;
+  private final DriverClient driver;
   private final BlockingWriter clientWriter;
   private final RecordWriter recordWriter;
   private final Object[] rowChecksums;
@@ -53,6 +55,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     this.mapId = mapId;
     this.context = shuffle.context();
     this.metrics = metrics;
+    this.driver = new DriverClient(handle, context);
     int partitionCount = partitioner.numPartitions();
     this.rowChecksums = SparkVersions.getRowChecksums(dependency);
     // Spark's row checksums cover the same content.
@@ -70,15 +73,23 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
             (int) Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, MAX_BUFFER_BYTES));
     this.clientWriter =
         new BlockingWriter(
-            shuffle.client().newWriter(handle.getClientHandle(), mapId),
-            context::killTaskIfInterrupted);
+            shuffle.client().newWriter(handle.getClientHandle(), mapId), driver::checkWriteWait);
     // Spark does not call stop after an Error.
     context.addTaskCompletionListener((TaskCompletionListener) ignored -> releaseMemory());
   }
 
   @Override
+  public void write(Iterator<Product2<K, V>> records) throws IOException {
+    try {
+      writeAndCommit(records);
+    } catch (IOException | RuntimeException e) {
+      driver.reportWriteFailure(e);
+      throw e;
+    }
+  }
+
   @SuppressWarnings("unchecked") // The plugin never inspects keys or values.
-  public void write(Iterator<Product2<K, V>> typedRecords) throws IOException {
+  private void writeAndCommit(Iterator<Product2<K, V>> typedRecords) throws IOException {
     var records = (Iterator<Product2<Object, Object>>) (Iterator<?>) typedRecords;
     if (rowChecksums.length > 0) {
       records = records.map(this::updateRowChecksum);

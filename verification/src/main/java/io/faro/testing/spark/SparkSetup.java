@@ -67,6 +67,8 @@ public final class SparkSetup {
   /** Adds Faro's plugin, with the options of a Faro client. */
   public SparkSetup addFaroPlugin(Map<String, String> clientOptions) {
     SparkProperties.create(clientOptions).forEach(this::setProperty);
+    // A benchmark or test that fell back would measure or check the built-in shuffle.
+    setProperty("spark.faro.fallback", "false");
     return addClassPath(getProjectDirectory().resolve("spark/target/faro-spark.jar"));
   }
 

@@ -1,0 +1,244 @@
+package io.faro.jobs;
+
+import static io.faro.jobs.Datasets.assertComplete;
+import static io.faro.jobs.Datasets.createIntegers;
+import static io.faro.jobs.Datasets.shuffle;
+import static io.faro.jobs.Fallbacks.getFallbackCount;
+import static io.faro.jobs.Fallbacks.waitUntilShuffleFallsBack;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalClusterSpec;
+import io.faro.testing.faults.FaultyServerMain;
+import io.faro.testing.faults.FullDisks;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.ListApplicationsRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import scala.Tuple2;
+
+/** One application per Spark release on a cluster with a quota of 32 MiB and a short lease. */
+@ForEachSparkVersion
+class LongLivedApplicationIT {
+  /** With both copies, a query stores about 4 MB. */
+  private static final int ROW_COUNT = 15_000;
+
+  private static LocalCluster cluster;
+
+  private final RemoteSpark spark;
+  private final Gate gate;
+  private final Gate secondGate;
+
+  LongLivedApplicationIT(int majorVersion, SparkEnvironment environment) throws IOException {
+    this.spark = environment.getSpark(majorVersion);
+    this.gate = new Gate(environment.createDirectory());
+    this.secondGate = new Gate(environment.createDirectory());
+  }
+
+  @BeforeAll
+  static void startCluster(SparkEnvironment environment) throws Exception {
+    cluster =
+        LocalCluster.start(
+            LocalClusterSpec.builder(environment.createDirectory())
+                .serverCount(2)
+                .serverMainClass(FaultyServerMain.class)
+                .coordinatorOption("application-quota", "32m")
+                .coordinatorOption("lease-timeout", "5s")
+                .build());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void deletesFinishedQueriesAndRecomputesThem() {
+    submitApplication(
+            (session, context) -> {
+              long fallbackCount = getFallbackCount(context);
+              // The list keeps the garbage collector from freeing any shuffle.
+              List<Dataset<Row>> queries = new ArrayList<>();
+              for (int index = 0; index < 12; index++) {
+                queries.add(createRows(session).selectExpr("sum(length(text))"));
+                assertThat(queries.get(index).collectAsList().get(0).getLong(0))
+                    .isEqualTo(128L * ROW_COUNT);
+              }
+              context.sc().listenerBus().waitUntilEmpty();
+              TaskLog log = TaskLog.attach(context);
+              assertThat(queries.get(0).collectAsList().get(0).getLong(0))
+                  .isEqualTo(128L * ROW_COUNT);
+              assertThat(log.getSuccessfulMapIndexes()).isNotEmpty();
+              assertThat(log.getFailures()).isEmpty();
+              assertThat(getFallbackCount(context)).isEqualTo(fallbackCount);
+            })
+        .join();
+  }
+
+  @Test
+  void keepsShuffleOfResultThatIsStillBeingFetched() {
+    submitApplication(
+            (session, context) -> {
+              session.conf().set("spark.sql.adaptive.coalescePartitions.enabled", "false");
+              Iterator<Row> rows = createRows(session).toLocalIterator();
+              TaskLog log = TaskLog.attach(context);
+              int rowCount = 0;
+              for (; rows.hasNext(); rows.next()) {
+                if (rowCount++ == 0) {
+                  session.range(1).collectAsList();
+                  context.sc().listenerBus().waitUntilEmpty();
+                }
+              }
+              assertThat(rowCount).isEqualTo(ROW_COUNT);
+              assertThat(log.getSuccessfulMapIndexes()).isEmpty();
+              context
+                  .sc()
+                  .shuffleDriverComponents()
+                  .removeShuffle(context.sc().newShuffleId() - 1, true);
+            })
+        .join();
+  }
+
+  @Test
+  void movesShuffleThatExceedsTheQuota() {
+    submitApplication(
+            (session, context) -> {
+              TaskLog log = TaskLog.attach(context);
+              long fallbackCount = getFallbackCount(context);
+              // The first attempt of the stage writes until Faro refuses its blocks.
+              JavaPairRDD<Integer, byte[]> records =
+                  createIntegers(context, 1, 1)
+                      .flatMapToPair(ignored -> generateRecords())
+                      .partitionBy(new HashPartitioner(2));
+              assertThat(records.count()).isEqualTo(100);
+              assertThat(getFallbackCount(context)).isEqualTo(fallbackCount + 1);
+              assertThat(log.getFailures()).singleElement().asString().contains("quota");
+              waitUntilShuffleFallsBack(context, false);
+            })
+        .join();
+  }
+
+  @Test
+  void fallsBackWhileTheDisksAreFull() throws Exception {
+    Gate fillGate = gate;
+    Gate freeGate = secondGate;
+    CompletableFuture<?> job =
+        submitApplication(
+            (session, context) -> {
+              fillGate.pass();
+              waitUntilShuffleFallsBack(context, true);
+              freeGate.pass();
+              waitUntilShuffleFallsBack(context, false);
+            });
+    fillGate.awaitArrivals(1, job);
+    FullDisks.setFull(cluster, true);
+    fillGate.open();
+    freeGate.awaitArrivals(1, job);
+    FullDisks.setFull(cluster, false);
+    freeGate.open();
+    job.join();
+    assertThat(Files.readString(spark.getLogFile())).containsPattern("falls back.*disks.* full");
+  }
+
+  @Test
+  void registersAgainAfterItsLeaseHasExpired() throws Exception {
+    Gate pauseGate = gate;
+    Object driverPid = spark.submitCall(conf -> ProcessHandle.current().pid()).join();
+    CompletableFuture<?> job =
+        submitApplication(
+            (session, context) -> {
+              JavaPairRDD<Integer, String> shuffled = shuffle(createIntegers(context, 900, 3), 2);
+              assertComplete(shuffled, 900);
+              long fallbackCount = getFallbackCount(context);
+              pauseGate.pass();
+              TaskLog log = TaskLog.attach(context);
+              assertComplete(shuffled, 900);
+              assertThat(log.getSuccessfulMapIndexes()).containsExactlyInAnyOrder(0, 1, 2);
+              assertComplete(shuffle(createIntegers(context, 900, 3), 2), 900);
+              assertThat(getFallbackCount(context)).isEqualTo(fallbackCount);
+            });
+    pauseGate.awaitArrivals(1, job);
+    Object applicationId = spark.submitCall(conf -> SparkEnv.get().conf().getAppId()).join();
+    sendSignal("STOP", driverPid);
+    try {
+      Leases.waitUntilExpired(cluster, applicationId);
+    } finally {
+      sendSignal("CONT", driverPid);
+    }
+    pauseGate.open();
+    job.join();
+  }
+
+  private CompletableFuture<?> submitApplication(RemoteSpark.Application application) {
+    return spark.submitToExecutors(
+        Fallbacks.createSettings(cluster),
+        (session, context) -> {
+          waitUntilShuffleFallsBack(context, false);
+          application.run(session, context);
+        });
+  }
+
+  private static Dataset<Row> createRows(SparkSession session) {
+    return session.sql(
+        """
+        SELECT /*+ REPARTITION(2, text) */ sha2(string(id), 512) AS text FROM range(0, %d, 1, 2)
+        """
+            .formatted(ROW_COUNT));
+  }
+
+  /** In the first stage attempt, yields 30 MB a second until the task fails. */
+  private static Iterator<Tuple2<Integer, byte[]>> generateRecords() {
+    SplittableRandom random = new SplittableRandom(1);
+    return IntStream.range(0, TaskContext.get().stageAttemptNumber() == 0 ? 20_000 : 100)
+        .mapToObj(
+            key -> {
+              LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
+              byte[] value = new byte[60_000];
+              random.nextBytes(value);
+              return new Tuple2<>(key, value);
+            })
+        .iterator();
+  }
+
+  private static void sendSignal(String name, Object pid) throws Exception {
+    assertThat(new ProcessBuilder("sh", "-c", "kill -s " + name + " " + pid).start().waitFor())
+        .isZero();
+  }
+
+  /** A class of its own, because the driver's JVM lacks the types of its lambdas. */
+  private static final class Leases {
+    static void waitUntilExpired(LocalCluster cluster, Object applicationId) {
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () ->
+                  cluster
+                      .getAdminClient()
+                      .call(
+                          AdminMethods.LIST_APPLICATIONS,
+                          ListApplicationsRequest.getDefaultInstance())
+                      .getApplicationsList()
+                      .stream()
+                      .noneMatch(application -> application.getExternalId().equals(applicationId)));
+    }
+  }
+}

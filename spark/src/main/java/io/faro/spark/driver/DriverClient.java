@@ -1,0 +1,114 @@
+package io.faro.spark.driver;
+
+import io.faro.client.Blocking;
+import io.faro.client.FaroException;
+import io.faro.client.MissingDataException;
+import io.faro.client.OutOfSpaceException;
+import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.shuffle.FetchFailures;
+import io.faro.spark.shuffle.ReadDigest;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rpc.RpcTimeout;
+import org.apache.spark.util.RpcUtils;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import scala.concurrent.ExecutionContext;
+import scala.concurrent.duration.Duration;
+import scala.reflect.ClassTag$;
+
+/**
+ * A task's reports about one shuffle to the {@link DriverEndpoint}. If the driver answers that the
+ * shuffle has moved, the task ends with a fetch failure, so that its stage gets the new placement.
+ */
+public final class DriverClient {
+  private static final Logger LOG = LoggerFactory.getLogger(DriverClient.class);
+  private static final RpcTimeout REPLY_TIMEOUT =
+      new RpcTimeout(Duration.create(5, TimeUnit.MINUTES), "Faro's driver reply timeout");
+
+  /** {@link Blocking#await} checks every 100 ms, and a write is redirected within 5 s. */
+  private static final long FIRST_STALL_REPORT_CHECK_COUNT = 50;
+
+  private final FaroShuffleHandle handle;
+  private final TaskContext context;
+  private long checkCount;
+  private long nextReportCheckCount = FIRST_STALL_REPORT_CHECK_COUNT;
+
+  public DriverClient(FaroShuffleHandle handle, TaskContext context) {
+    this.handle = handle;
+    this.context = context;
+  }
+
+  /** Returns when the driver has unregistered the lost map outputs, or cannot be reached. */
+  public void reportLoss(MissingDataException loss) {
+    sendReport(
+        new DriverEndpoint.LossReport(
+            loss.getShuffleId(),
+            Arrays.stream(loss.getAttemptIds()).boxed().collect(Collectors.toSet()),
+            ReadDigest.listShuffleIds(context)));
+  }
+
+  public void reportReadFailure(FaroException failure) {
+    reportProblem(TaskProblem.READ_FAILED, failure.toString(), failure);
+  }
+
+  /** Ignores a {@code failure} that the client did not cause. */
+  public void reportWriteFailure(Exception failure) {
+    Throwable cause = failure;
+    while (cause != null && !(cause instanceof FaroException)) {
+      cause = cause.getCause();
+    }
+    if (cause != null && context.fetchFailed().isEmpty()) {
+      reportProblem(
+          cause instanceof OutOfSpaceException
+              ? TaskProblem.OUT_OF_SPACE
+              : TaskProblem.WRITE_FAILED,
+          cause.toString(),
+          failure);
+    }
+  }
+
+  /**
+   * A writer's cancellation check. It reports a stall after 5, 10, 20 and so on seconds of waits.
+   */
+  public void checkWriteWait() {
+    context.killTaskIfInterrupted();
+    if (++checkCount == nextReportCheckCount) {
+      nextReportCheckCount *= 2;
+      reportProblem(TaskProblem.WRITE_STALLED, "no server accepts the blocks", null);
+    }
+  }
+
+  private void reportProblem(TaskProblem problem, String description, @Nullable Throwable cause) {
+    int shuffleId = handle.shuffleId();
+    int version = handle.getPlacement().getVersion();
+    if (sendReport(new DriverEndpoint.ProblemReport(shuffleId, version, problem, description))) {
+      throw FetchFailures.failTask(
+          shuffleId, -1, "Shuffle %d has moved: %s".formatted(shuffleId, description), cause);
+    }
+  }
+
+  /** Returns the reply, or false if there is none. The next task attempt then reports again. */
+  private boolean sendReport(Serializable report) {
+    SparkEnv env = SparkEnv.get();
+    CompletableFuture<Object> reply = new CompletableFuture<>();
+    RpcUtils.makeDriverRef(DriverEndpoint.NAME, env.conf(), env.rpcEnv())
+        .ask(report, REPLY_TIMEOUT, ClassTag$.MODULE$.Object())
+        .onComplete(
+            result -> result.fold(reply::completeExceptionally, reply::complete),
+            ExecutionContext.fromExecutor(Runnable::run));
+    try {
+      return (Boolean) Blocking.await(reply, context::killTaskIfInterrupted);
+    } catch (IOException e) {
+      LOG.warn("Cannot report a problem of shuffle {} to the driver", handle.shuffleId(), e);
+      return false;
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package io.faro.spark.driver;
+
+import java.io.Serializable;
+import java.util.Set;
+import org.apache.spark.rpc.IsolatedThreadSafeRpcEndpoint;
+import org.apache.spark.rpc.RpcCallContext;
+import org.apache.spark.rpc.RpcEnv;
+import scala.PartialFunction;
+import scala.runtime.AbstractPartialFunction;
+import scala.runtime.BoxedUnit;
+
+/** Handles the reports of every {@link DriverClient} on one dedicated thread. */
+final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
+  static final String NAME = "FaroDriverEndpoint";
+
+  /** {@code stageShuffleIds} are the shuffles that the reporting stage reads or writes. */
+  record LossReport(int shuffleId, Set<Long> attemptIds, Set<Integer> stageShuffleIds)
+      implements Serializable {}
+
+  /** The reply is whether the placement is obsolete. */
+  record ProblemReport(int shuffleId, int placementVersion, TaskProblem problem, String description)
+      implements Serializable {}
+
+  private final RpcEnv rpcEnv;
+  private final ShuffleRegistry shuffles;
+  private final LossRecovery recovery;
+
+  DriverEndpoint(RpcEnv rpcEnv, ShuffleRegistry shuffles, LossRecovery recovery) {
+    this.rpcEnv = rpcEnv;
+    this.shuffles = shuffles;
+    this.recovery = recovery;
+  }
+
+  @Override
+  public RpcEnv rpcEnv() {
+    return rpcEnv;
+  }
+
+  @Override
+  public PartialFunction<Object, BoxedUnit> receiveAndReply(RpcCallContext call) {
+    return new AbstractPartialFunction<>() {
+      @Override
+      public boolean isDefinedAt(Object message) {
+        return message instanceof LossReport || message instanceof ProblemReport;
+      }
+
+      @Override
+      public BoxedUnit apply(Object message) {
+        if (message instanceof LossReport loss) {
+          recovery.unregisterLostMaps(loss.shuffleId(), loss.attemptIds(), loss.stageShuffleIds());
+          call.reply(true);
+        } else {
+          call.reply(handleProblem((ProblemReport) message));
+        }
+        return BoxedUnit.UNIT;
+      }
+    };
+  }
+
+  private boolean handleProblem(ProblemReport report) {
+    return shuffles
+        .findShuffle(report.shuffleId())
+        .map(DriverShuffle::getPlacer)
+        .map(
+            placer ->
+                placer.handleProblem(
+                    report.placementVersion(), report.problem(), report.description()))
+        .orElse(false);
+  }
+}

@@ -1,0 +1,167 @@
+package io.faro.spark.driver;
+
+import io.faro.client.Application;
+import io.faro.client.ShuffleSpec;
+import io.faro.spark.shuffle.Placement;
+import java.lang.ref.WeakReference;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.Stage;
+import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether one shuffle is stored in Faro or in Spark's built-in shuffle. Thread-safe.
+ *
+ * <p>The decision is made before each stage attempt while the shuffle is empty, that is, while it
+ * has no output and no running job has read it. Otherwise the shuffle moves, and is recomputed,
+ * only if its application has ended or its maps cannot write.
+ */
+final class ShufflePlacer {
+  private final ShuffleSpec spec;
+  private final SparkContext context;
+  private final ClusterSession cluster;
+  private final ShuffleOutputs outputs;
+  private final FallbackMetrics metrics;
+
+  private volatile @Nullable Placement placement;
+
+  /** The owner of a placement in Faro, or null. */
+  private @Nullable Application application;
+
+  private int lastVersion;
+
+  /** Set after a write problem, which the cluster's status may not show. */
+  private boolean fallbackPinned;
+
+  /** The map stage, if it was complete at a stage attempt. It has job ids while jobs need it. */
+  private WeakReference<Stage> completedStage = new WeakReference<>(null);
+
+  ShufflePlacer(
+      ShuffleSpec spec,
+      SparkContext context,
+      ClusterSession cluster,
+      ShuffleOutputs outputs,
+      FallbackMetrics metrics) {
+    this.spec = spec;
+    this.context = context;
+    this.cluster = cluster;
+    this.outputs = outputs;
+    this.metrics = metrics;
+  }
+
+  boolean isBuiltIn() {
+    Placement current = placement;
+    return current != null && current.isBuiltIn();
+  }
+
+  /** Returns the placement, unless its application has ended. */
+  synchronized Optional<Placement> findLivePlacement() {
+    discardIfApplicationEnded();
+    return Optional.ofNullable(placement);
+  }
+
+  /**
+   * Returns the placement for a stage attempt that writes or reads the shuffle.
+   *
+   * @throws IllegalStateException if no application is registered and fallback is off
+   */
+  synchronized Placement selectPlacement() {
+    if (!isBuiltIn() || (isEmpty() && !fallbackPinned)) {
+      ClusterSession.State state = cluster.checkCluster();
+      discardIfApplicationEnded();
+      String fallbackReason = cluster.isFallbackEnabled() ? state.problem() : null;
+      if (fallbackReason == null && application == null) {
+        placeInFaro(state);
+      } else if (fallbackReason != null && !isBuiltIn() && (placement == null || isEmpty())) {
+        fallBack(fallbackReason);
+      }
+    }
+    Placement selected = Objects.requireNonNull(placement);
+    if (lastVersion > 1) {
+      outputs.unregisterIf(status -> !selected.canRead(status));
+    }
+    if (outputs.getCount() == spec.mapCount()) {
+      completedStage =
+          new WeakReference<>(
+              context
+                  .dagScheduler()
+                  .shuffleIdToMapStage()
+                  .get(spec.shuffleId())
+                  .getOrElse(() -> null));
+    }
+    return selected;
+  }
+
+  /** Returns whether the placement with {@code version} is obsolete, after handling the problem. */
+  synchronized boolean handleProblem(int version, TaskProblem problem, String description) {
+    String clusterProblem = cluster.checkCluster().problem();
+    discardIfApplicationEnded();
+    if (placement == null || placement.getVersion() != version) {
+      return true;
+    }
+    boolean fallsBack =
+        cluster.isFallbackEnabled()
+            && switch (problem) {
+              case READ_FAILED -> false;
+              case WRITE_STALLED -> clusterProblem != null && isEmpty();
+              case WRITE_FAILED -> clusterProblem != null;
+              case OUT_OF_SPACE -> true;
+            };
+    if (fallsBack) {
+      fallBack(Objects.requireNonNullElse(clusterProblem, description));
+      fallbackPinned = true;
+    }
+    return fallsBack;
+  }
+
+  /** Deletes what has been written so far. A later job computes the shuffle again. */
+  synchronized void deleteOutputs() {
+    outputs.unregisterAll();
+    if (application != null) {
+      deleteBlocks(application, spec.shuffleId(), context);
+    } else {
+      placement = null;
+    }
+    fallbackPinned = false;
+  }
+
+  /** Deletes the blocks of all tasks that have started, and rejects their later pushes. */
+  static void deleteBlocks(Application application, int shuffleId, SparkContext context) {
+    if (context.taskScheduler() instanceof TaskSchedulerImpl tasks) {
+      application.deleteShuffle(shuffleId, tasks.newTaskId());
+    }
+  }
+
+  private boolean isEmpty() {
+    Stage stage = completedStage.get();
+    return outputs.getCount() == 0 && (stage == null || stage.jobIds().isEmpty());
+  }
+
+  private void discardIfApplicationEnded() {
+    if (application != null && application.hasEnded()) {
+      outputs.unregisterAll();
+      application = null;
+      placement = null;
+    }
+  }
+
+  private void placeInFaro(ClusterSession.State state) {
+    Application current = state.application();
+    if (current == null) {
+      throw new IllegalStateException(
+          "cannot store shuffle %d in Faro, and spark.faro.fallback is false: %s"
+              .formatted(spec.shuffleId(), state.problem()));
+    }
+    placement = Placement.inFaro(++lastVersion, current.registerShuffle(spec));
+    application = current;
+  }
+
+  private void fallBack(String reason) {
+    deleteOutputs();
+    application = null;
+    placement = Placement.inBuiltInShuffle(++lastVersion);
+    metrics.recordFallback(spec.shuffleId(), reason);
+  }
+}

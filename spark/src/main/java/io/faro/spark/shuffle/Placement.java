@@ -1,0 +1,45 @@
+package io.faro.spark.shuffle;
+
+import io.faro.client.ShuffleHandle;
+import java.io.Serializable;
+import org.apache.spark.scheduler.MapStatus;
+
+/** Where a shuffle's map outputs are stored: in Faro, or in Spark's built-in shuffle. Immutable. */
+public final class Placement implements Serializable {
+  private static final long serialVersionUID = 1L;
+
+  private final int version;
+  private final byte[] encodedClientHandle;
+
+  private Placement(int version, byte[] encodedClientHandle) {
+    this.version = version;
+    this.encodedClientHandle = encodedClientHandle;
+  }
+
+  public static Placement inFaro(int version, ShuffleHandle clientHandle) {
+    return new Placement(version, clientHandle.encode());
+  }
+
+  public static Placement inBuiltInShuffle(int version) {
+    return new Placement(version, new byte[0]);
+  }
+
+  /** Returns a number that increases with each placement of the same shuffle. */
+  public int getVersion() {
+    return version;
+  }
+
+  public boolean isBuiltIn() {
+    return encodedClientHandle.length == 0;
+  }
+
+  /** Must not be called on a built-in placement. */
+  public ShuffleHandle decodeClientHandle() {
+    return ShuffleHandle.decode(encodedClientHandle);
+  }
+
+  /** Returns false for the output of a late task that used the other kind of placement. */
+  public boolean canRead(MapStatus status) {
+    return MapLocations.isInFaro(status.location()) != isBuiltIn();
+  }
+}
