@@ -37,7 +37,6 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   /** The saved map is no base for a delta: an earlier version may have saved it without racks. */
   private boolean mapReceived;
 
-  private boolean restartsNext;
 
   /** The peers that stood by are known only from the first heartbeat's cluster map. */
   private boolean standbyReleaseDue;
@@ -143,11 +142,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
       state.handlers.applications.applyOrders(response);
     }
     state.store.setFlushingAhead(response.getFlushAhead());
-    if (response.getRestartsNext() && !restartsNext) {
-      state.cacheHandoff.sendCachedGroups();
-    }
-    restartsNext = response.getRestartsNext();
     applyDrainOrder(response.getDrainOrder());
+    state.cacheHandoff.setInNextWave(response.getRestartsNext());
   }
 
   @Override
@@ -165,7 +161,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
 
   /** Samples the load and renews the cache handoff. Call it once a heartbeat interval. */
   void tick() {
-    state.cacheHandoff.update(restartsNext || drain.getState() != State.RUNNING);
+    state.cacheHandoff.tick();
     StorageStatistics statistics = state.store.getStatistics();
     fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);
     // Without a current figure the fleet counts as full, which splits nothing.

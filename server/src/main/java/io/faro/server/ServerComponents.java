@@ -142,11 +142,9 @@ final class ServerComponents {
   }
 
   void setDrainState(State newState) {
-    if (drainState == State.RUNNING && newState != State.RUNNING) {
-      cacheHandoff.sendCachedGroups();
-    }
     drainState = newState;
     updatePhase();
+    cacheHandoff.setDraining(newState != State.RUNNING);
   }
 
   /** Announces the phase to every connection if it has changed, and returns whether it has. */

@@ -31,8 +31,11 @@ public interface BlockStore extends AutoCloseable {
 
   RecoveryResult getRecoveryResult();
 
-  /** Returns the groups of which this store caches unread blocks for the fleet, oldest first. */
-  List<GroupKey> listCachedGroups();
+  /**
+   * Returns the groups of which this store caches unread blocks for the fleet, in the probable
+   * order of their reads, up to about {@code maxBytes} of blocks.
+   */
+  List<GroupKey> listCachedGroups(long maxBytes);
 
   /**
    * Replaces the groups that this store caches in place of the restarting server {@code peerId}.

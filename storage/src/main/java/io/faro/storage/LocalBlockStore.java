@@ -114,8 +114,8 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public List<GroupKey> listCachedGroups() {
-    return lock.call(buffer.getCache()::listUnreadRuns).stream()
+  public List<GroupKey> listCachedGroups(long maxBytes) {
+    return lock.call(() -> buffer.getCache().listNextReadRuns(maxBytes)).stream()
         .map(Run::getGroup)
         .distinct()
         .map(group -> new GroupKey(group.shuffle.key.applicationId(), group.placement))
@@ -296,6 +296,7 @@ public final class LocalBlockStore implements BlockStore {
             new StorageStatistics(
                 context.settings.bufferBytes(),
                 buffer.getPool().getUsedBytes(),
+                buffer.getCache().getRetainedBytes(),
                 buffer.getDirtyBytes(),
                 reservedBytes,
                 getAvailableBytes(),

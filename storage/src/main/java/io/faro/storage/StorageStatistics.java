@@ -4,6 +4,7 @@ package io.faro.storage;
  * A snapshot of a store's gauges, and of its counters since it opened.
  *
  * @param bufferUsedBytes dirty bytes and cached bytes
+ * @param retainedBytes flushed, unread bytes that this store caches for the fleet
  * @param dirtyBytes buffer bytes that are not on disk yet
  * @param availableBytes the largest reservation that would succeed
  * @param diskBytesPerSecond the measured write bandwidth of all writable disks
@@ -13,6 +14,7 @@ package io.faro.storage;
 public record StorageStatistics(
     long bufferCapacityBytes,
     long bufferUsedBytes,
+    long retainedBytes,
     long dirtyBytes,
     long reservedBytes,
     long availableBytes,

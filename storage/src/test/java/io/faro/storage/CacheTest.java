@@ -28,7 +28,7 @@ class CacheTest extends StoreFixture {
     appendSecondCopies(OTHER, 300);
 
     assertThat(countCachedBlocks(SHUFFLE)).isEqualTo(blocks.size());
-    assertThat(store.listCachedGroups()).isEqualTo(GROUPS);
+    assertThat(store.listCachedGroups(Long.MAX_VALUE)).isEqualTo(GROUPS);
   }
 
   @Test
@@ -36,7 +36,7 @@ class CacheTest extends StoreFixture {
     open();
     List<Block> blocks = appendAttempts(SHUFFLE, 0, 40);
     readAll(SHUFFLE);
-    assertThat(store.listCachedGroups()).isEqualTo(GROUPS);
+    assertThat(store.listCachedGroups(Long.MAX_VALUE)).isEqualTo(GROUPS);
 
     ReadControl reducer = new ReadControl(false, false, () -> false);
     store.fetch(SHUFFLE, locate(SHUFFLE).entries(), reducer).join().release();
@@ -63,6 +63,16 @@ class CacheTest extends StoreFixture {
         store.deleteShuffle(oldest, Long.MAX_VALUE);
       }
     }
+  }
+
+  @Test
+  void spareMemoryKeepsTheEndOfASecondCopy() {
+    open();
+    appendSecondCopies(SHUFFLE, 150);
+    appendSecondCopies(OTHER, 50);
+
+    assertThat(countCachedBlocks(SHUFFLE, AttemptSet.of(140))).isEqualTo(50);
+    assertThat(countCachedBlocks(SHUFFLE, AttemptSet.of(40))).isZero();
   }
 
   @Test
@@ -150,7 +160,11 @@ class CacheTest extends StoreFixture {
   }
 
   private int countCachedBlocks(ShuffleKey shuffle) {
-    LocateQuery query = new LocateQuery(shuffle, ALL_PARTITIONS, AttemptSet.ALL, 0, 0);
+    return countCachedBlocks(shuffle, AttemptSet.ALL);
+  }
+
+  private int countCachedBlocks(ShuffleKey shuffle, AttemptSet attempts) {
+    LocateQuery query = new LocateQuery(shuffle, ALL_PARTITIONS, attempts, 0, 0);
     return store.locate(query, new ReadControl(false, true, () -> false)).join().entries().size();
   }
 }

@@ -19,6 +19,7 @@ import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.MaintenanceLockStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
+import io.faro.transport.proto.ServerLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ public final class MaintenanceLocks {
   private final Membership membership;
   private final Applications applications;
   private final LockAdmission admission;
+  private final DiskPacer pacer = new DiskPacer();
   private final ServerVerifier verifier;
 
   /** A lock from an earlier leader is absent: its time to live starts with this leader. */
@@ -129,7 +131,12 @@ public final class MaintenanceLocks {
     Optional<String> blockingReason =
         admission
             .findBlockingReason(servers)
-            .or(() -> applications.findEndangeredRead(expectedRestartMillis));
+            .or(() -> applications.findEndangeredRead(expectedRestartMillis))
+            .or(
+                () ->
+                    state.getLocks().isEmpty()
+                        ? pacer.findBlockingReason(clock.getMillis())
+                        : Optional.empty());
     if (blockingReason.isEmpty()) {
       LOG.info(
           "Lock {} holds {}", lock.getLockId(), servers.stream().map(Membership::getName).toList());
@@ -173,6 +180,7 @@ public final class MaintenanceLocks {
 
   /** Ends the external locks that have expired or have passed verification. */
   public void advance() {
+    updatePacer();
     for (LockRecord lock : List.copyOf(state.getLocks())) {
       if (lock.getExternal() && getRemainingMillis(lock) == 0) {
         LOG.warn("Lock {} expired", lock.getLockId());
@@ -180,6 +188,20 @@ public final class MaintenanceLocks {
       } else if (lock.getReleasing()) {
         var unused = advanceRelease(lock);
       }
+    }
+  }
+
+  private void updatePacer() {
+    if (!state.getLocks().isEmpty()) {
+      pacer.recordMaintenance(clock.getMillis());
+    }
+    if (pacer.isSampleDue(clock.getMillis())) {
+      Map<Long, ServerLoad> loads = new HashMap<>();
+      state.getServers().stream()
+          .filter(membership::isLive)
+          .map(server -> membership.getActivity(server).getHeartbeat())
+          .forEach(heartbeat -> loads.put(heartbeat.getIncarnation(), heartbeat.getLoad()));
+      pacer.addSample(loads, clock.getMillis());
     }
   }
 

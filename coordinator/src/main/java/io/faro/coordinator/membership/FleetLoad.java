@@ -106,6 +106,10 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
     ServerLoad load = activity.getHeartbeat().getLoad();
     double dirtyFraction = Math.max(minDirtyFraction, getDirtyFraction(load));
     double traffic = (dirtyFraction + activity.getPushBytesPerSecond() / maxPushRate) / 2;
+    // A cache that is more than half full of unread blocks may have to drop some.
+    double retainedFraction =
+        (double) load.getRetainedBytes() / Math.max(1, load.getBufferCapacityBytes());
+    traffic += (1 - traffic) * Math.max(0, retainedFraction - 0.5);
     long storedBytes = getStoredBytes(load);
     double diskUse = (double) storedBytes / Math.max(1, storedBytes + getFreeBytes(load));
     double diskPressure = (diskUse - DISK_USE_THRESHOLD) / (1 - DISK_USE_THRESHOLD);

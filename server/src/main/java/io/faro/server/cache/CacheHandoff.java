@@ -31,7 +31,13 @@ public final class CacheHandoff {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
   /** The list is sent again after this many heartbeats, because groups are added and read. */
-  private static final int HEARTBEATS_PER_UPDATE = 5;
+  private static final int TICKS_PER_UPDATE = 5;
+
+  /**
+   * Until its drain, a server hands over only this part of its buffer. That covers a restart of the
+   * process, and the time in which the peers load the rest if the host reboots.
+   */
+  private static final int EARLY_HANDOFF_DIVISOR = 4;
 
   private static final int MAX_GROUPS_PER_REQUEST = 10_000;
 
@@ -40,7 +46,9 @@ public final class CacheHandoff {
   private volatile CacheOwnership ownership = new CacheOwnership(ClusterMap.EMPTY, 0);
   private int ownServerId;
   private Set<Address> standbyPeers = Set.of();
-  private int heartbeatCount;
+  private boolean inNextWave;
+  private boolean draining;
+  private int tickCount;
 
   public CacheHandoff(BlockStore store, ConnectionPool connections) {
     this.store = store;
@@ -57,18 +65,25 @@ public final class CacheHandoff {
     return ownership;
   }
 
-  /** Call it at each heartbeat, with whether this server drains or is in the next wave. */
-  public void update(boolean restartsSoon) {
-    if (!restartsSoon) {
-      heartbeatCount = 0;
-      sendGroups(List.of());
-    } else if (++heartbeatCount % HEARTBEATS_PER_UPDATE == 0) {
+  public void setInNextWave(boolean value) {
+    if (inNextWave != value) {
+      inNextWave = value;
       sendCachedGroups();
     }
   }
 
-  public void sendCachedGroups() {
-    sendGroups(store.listCachedGroups());
+  public void setDraining(boolean value) {
+    if (draining != value) {
+      draining = value;
+      sendCachedGroups();
+    }
+  }
+
+  /** Call it once a heartbeat interval. */
+  public void tick() {
+    if (++tickCount % TICKS_PER_UPDATE == 0 && (inNextWave || draining)) {
+      sendCachedGroups();
+    }
   }
 
   /** Releases the peers that stood by for the previous process, whose buffer this one has. */
@@ -93,6 +108,12 @@ public final class CacheHandoff {
                         group.getApplicationId(), ProtoConversions.fromProto(group.getPlacement())))
             .toList());
     call.respond(Empty.getDefaultInstance());
+  }
+
+  private void sendCachedGroups() {
+    long earlyBytes =
+        inNextWave ? store.getStatistics().bufferCapacityBytes() / EARLY_HANDOFF_DIVISOR : 0;
+    sendGroups(store.listCachedGroups(draining ? Long.MAX_VALUE : earlyBytes));
   }
 
   private void sendGroups(List<GroupKey> groups) {

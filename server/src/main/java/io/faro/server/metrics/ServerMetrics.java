@@ -84,6 +84,7 @@ public final class ServerMetrics {
         "unverified_runs",
         "Cached runs of the previous process that are not verified yet",
         s -> s.storage().unverifiedRunCount());
+    addGauge("retained_bytes", "Cached bytes that await a read", s -> s.storage().retainedBytes());
     addGauge("dirty_bytes", "Bytes that are not on disk yet", s -> s.storage().dirtyBytes());
     addGauge("stored_bytes", "Bytes in memory and on disk", s -> s.storage().storedBytes());
     addGauge("read_buffer_used_bytes", "Memory of reads", ServerStatus::readBufferUsedBytes);

@@ -36,6 +36,7 @@ public record ServerStatus(
             .setWriteRefusal(writeRefusal)
             .setBufferCapacityBytes(storage.bufferCapacityBytes())
             .setBufferUsedBytes(storage.bufferUsedBytes())
+            .setRetainedBytes(storage.retainedBytes())
             .setDirtyBytes(storage.dirtyBytes())
             .setPushedBytes(counters.get(Counter.PUSHED_BYTES))
             .setFetchedBytes(counters.get(Counter.FETCHED_BYTES))

@@ -5,9 +5,9 @@ public final class CacheEntry {
   /** The bytes that its group had in this store before the run. */
   public final long groupOffset;
 
-  public CachePriority priority = CachePriority.SPARE;
+  public CachePriority priority = CachePriority.EXPIRED;
 
-  /** When a higher priority falls back to {@link CachePriority#SPARE}. */
+  /** When a higher priority falls back to {@link CachePriority#EXPIRED}. */
   public long expiryNanos;
 
   /** The bytes of blocks that were returned to readers, from memory or from disk. */

@@ -148,10 +148,6 @@ public final class Disk {
     return isWritable() ? Math.max(0, space.freeBytes() - getReserveBytes(space)) : 0;
   }
 
-  public boolean isMoreThanHalfFull() {
-    return space.freeBytes() < space.capacityBytes() / 2;
-  }
-
   public void consumeSpace(long byteCount) {
     space = new Space(space.capacityBytes(), Math.max(0, space.freeBytes() - byteCount));
   }

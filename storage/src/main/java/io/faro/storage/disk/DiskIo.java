@@ -11,8 +11,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -77,6 +79,7 @@ public final class DiskIo {
   private final Set<Call> calls = new LinkedHashSet<>();
   private final Set<Task<?>> pendingTasks = new LinkedHashSet<>();
   private final Set<Task<?>> stallSensitiveTasks = new LinkedHashSet<>();
+  private final Queue<Runnable> idleReads = new ArrayDeque<>();
   private long tick;
   private long oldestCallTick;
   private @Nullable StorageException rejection;
@@ -103,6 +106,22 @@ public final class DiskIo {
       pendingTasks.add(task);
     }
     executor.execute(() -> execute(task, work));
+    return task;
+  }
+
+  /**
+   * As {@link #submit}, for a read that starts only at a moment when the disk has no other work.
+   */
+  public <T> Task<T> submitWhenIdle(Operation<T> work) {
+    Task<T> task =
+        submit(
+            read -> {
+              synchronized (this) {
+                idleReads.add(read);
+              }
+            },
+            work);
+    startIdleRead();
     return task;
   }
 
@@ -260,6 +279,18 @@ public final class DiskIo {
       if (e instanceof Error error) {
         throw error;
       }
+    } finally {
+      startIdleRead();
+    }
+  }
+
+  private void startIdleRead() {
+    Runnable read;
+    synchronized (this) {
+      read = pendingTasks.size() <= idleReads.size() ? idleReads.poll() : null;
+    }
+    if (read != null) {
+      readers.execute(read);
     }
   }
 

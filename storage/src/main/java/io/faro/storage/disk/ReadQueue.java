@@ -75,10 +75,6 @@ public final class ReadQueue {
     return runningCount > 0 && concurrency < threadCount;
   }
 
-  public synchronized boolean isEmpty() {
-    return flows.isEmpty();
-  }
-
   private void startReads() {
     List<Runnable> tasks = new ArrayList<>();
     synchronized (this) {

@@ -151,7 +151,7 @@ public final class BufferHandoff {
   private void listCachedRuns(int slabCount, List<CachedRun> runs, List<Path> directories) {
     List<InheritedRun> candidates = new ArrayList<>();
     for (Run run : buffer.getCache().listRuns()) {
-      boolean retained = run.getCacheEntry().priority != CachePriority.SPARE;
+      boolean retained = run.getCacheEntry().priority.isRetained();
       candidates.add(new InheritedRun(run, retained, requireNonNull(run.getMemory()).bytes));
     }
     candidates.addAll(unverifiedRuns);

@@ -23,7 +23,7 @@ import java.util.TreeSet;
 
 /**
  * Keeps in memory the groups whose cached copy is on a restarting peer. It loads their runs oldest
- * first, into memory that no primary run needs and while their disk has no other reads. See
+ * first, into memory that no primary run needs and while their disk is idle. See
  * journal/cache-policy.md. Call it with the store lock held.
  */
 public final class StandbyLoader {
@@ -35,9 +35,6 @@ public final class StandbyLoader {
   private final RunBuffer buffer;
   private final Map<Integer, List<Run>> runsByPeerId = new LinkedHashMap<>();
   private final Map<Disk, RunLoad> loadsByDisk = new LinkedHashMap<>();
-
-  /** The loads that wait for other reads of their disk to end. */
-  private final List<RunLoad> pausedLoads = new ArrayList<>();
 
   /** The standby runs, in memory or not. */
   private final Set<Run> standbyRuns = new TreeSet<>(Comparator.comparingLong(Run::getId));
@@ -52,7 +49,10 @@ public final class StandbyLoader {
   public void setGroups(int peerId, List<GroupKey> groups) {
     for (Run run : runsByPeerId.getOrDefault(peerId, List.of())) {
       if (standbyRuns.remove(run) && isStandby(run)) {
-        buffer.getCache().setPriority(run, CachePriority.SPARE);
+        buffer
+            .getCache()
+            .setPriority(
+                run, run.getMemory() == null ? CachePriority.EXPIRED : CachePriority.SECONDARY);
       }
     }
     List<Run> runs = new ArrayList<>();
@@ -60,7 +60,7 @@ public final class StandbyLoader {
       Shuffle shuffle = catalog.findShuffle(key.getShuffle());
       Group group = shuffle == null ? null : shuffle.groups.get(key.placement());
       if (group != null) {
-        group.runs.values().stream().filter(StandbyLoader::isUnreadSpare).forEach(runs::add);
+        group.runs.values().stream().filter(StandbyLoader::canStandBy).forEach(runs::add);
       }
     }
     runs.forEach(run -> buffer.getCache().setPriority(run, CachePriority.STANDBY));
@@ -72,9 +72,6 @@ public final class StandbyLoader {
   public void tick() {
     standbyRuns.removeIf(run -> !isStandby(run));
     runsByPeerId.values().removeIf(runs -> runs.stream().noneMatch(StandbyLoader::isStandby));
-    List<RunLoad> loads = List.copyOf(pausedLoads);
-    pausedLoads.clear();
-    loads.forEach(this::continueLoad);
     startLoads();
   }
 
@@ -107,16 +104,14 @@ public final class StandbyLoader {
     Disk disk = requireNonNull(load.pin.getDisk());
     if (!isCurrent(load)) {
       endLoad(load, false);
-    } else if (disk.io.readQueue.isEmpty()) {
-      context.lock.defer(() -> submitStep(disk, load));
     } else {
-      pausedLoads.add(load);
+      context.lock.defer(() -> submitStep(disk, load));
     }
   }
 
   private void submitStep(Disk disk, RunLoad load) {
     disk.io
-        .submit(disk.io.readers, load::readNextPart)
+        .submitWhenIdle(load::readNextPart)
         .finished()
         .whenComplete(
             (complete, failure) ->
@@ -160,13 +155,13 @@ public final class StandbyLoader {
         && !run.getSegment().getDisk().isHung();
   }
 
-  /** A deleted run is spare. */
+  /** A deleted run has expired. */
   private static boolean isStandby(Run run) {
     return run.getCacheEntry().priority == CachePriority.STANDBY;
   }
 
-  private static boolean isUnreadSpare(Run run) {
-    return run.getCacheEntry().priority == CachePriority.SPARE
+  private static boolean canStandBy(Run run) {
+    return !run.getCacheEntry().priority.isRetained()
         && run.getCacheEntry().readBytes < run.getSummary().dataBytes();
   }
 }

@@ -174,7 +174,7 @@ public final class Appender {
       }
       ShuffleKey shuffle = new ShuffleKey(applicationId, slice.placement().shuffleId());
       RunSummary summary = verifySlice(shuffle, slice, blocks, offset);
-      CachePriority priority = slice.cached() ? CachePriority.PRIMARY : CachePriority.SPARE;
+      CachePriority priority = slice.cached() ? CachePriority.PRIMARY : CachePriority.SECONDARY;
       sources.add(new Source(shuffle, slice.placement(), offset, summary, priority));
       offset += slice.byteCount();
     }

@@ -156,9 +156,7 @@ public final class Compactor {
     return disk.draining
         || disk.isHung()
         || disk.isFailed()
-        || (isMostlyDead(segment)
-            && (disk.isMoreThanHalfFull() || isCompactionDue(segment))
-            && canEmpty(segment));
+        || (isMostlyDead(segment) && isCompactionDue(segment) && canEmpty(segment));
   }
 
   private boolean isMostlyDead(Segment segment) {

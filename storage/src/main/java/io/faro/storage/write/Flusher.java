@@ -7,7 +7,6 @@ import io.faro.core.runtime.Futures;
 import io.faro.storage.StorageException;
 import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.buffer.RunCache;
-import io.faro.storage.catalog.CachePriority;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.Shuffle;
 import io.faro.storage.context.StorageFutures;
@@ -39,8 +38,8 @@ public final class Flusher {
   /** Dirty runs may displace unread cached runs up to this part of the buffer. */
   private static final int MIN_DIRTY_DIVISOR = 16;
 
-  /** Beyond that, they leave this part of the buffer to bursts and to standby runs. */
-  private static final int SLACK_DIVISOR = 8;
+  /** Beyond that, they leave this part of the buffer to bursts and other replicas' runs. */
+  private static final int SLACK_DIVISOR = 4;
 
   /** Flushing ahead leaves dirty what takes this long to write, so that it writes no tiny runs. */
   private static final Duration FLUSH_AHEAD_RESIDUE = Duration.ofMillis(250);
@@ -96,7 +95,7 @@ public final class Flusher {
 
   /** Queues a run that gains nothing from further appends. */
   void markComplete(Run run) {
-    if (run.getCacheEntry().priority == CachePriority.SPARE) {
+    if (!run.getCacheEntry().priority.isRetained()) {
       markDue(run);
     } else if (waitingRuns.contains(run)) {
       deferredRuns.add(run);
@@ -210,22 +209,13 @@ public final class Flusher {
     long candidateBytes =
         Math.max(getDirtyLimit(), context.settings.bufferBytes() / MIN_DIRTY_DIVISOR);
     promoteFirst(
-        takeBytes(runs, candidateBytes).stream()
+        RunCache.takeBytes(runs, candidateBytes).stream()
             .sorted(Comparator.comparingLong(Flusher::getDirtyBytes).reversed())
             .toList());
   }
 
   private void promoteFirst(List<Run> runs) {
-    takeBytes(runs, (context.settings.runBytes() + 1) / 2).forEach(this::markDue);
-  }
-
-  /** Returns the shortest prefix of {@code runs} with {@code minBytes} dirty bytes, or all. */
-  private static List<Run> takeBytes(List<Run> runs, long minBytes) {
-    int count = 0;
-    for (long byteCount = 0; count < runs.size() && byteCount < minBytes; count++) {
-      byteCount += getDirtyBytes(runs.get(count));
-    }
-    return runs.subList(0, count);
+    RunCache.takeBytes(runs, (context.settings.runBytes() + 1) / 2).forEach(this::markDue);
   }
 
   private boolean startBatch(WriteKind kind, Set<Run> queue) {

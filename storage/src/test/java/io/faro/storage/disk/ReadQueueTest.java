@@ -31,7 +31,6 @@ class ReadQueueTest {
     runReads();
 
     assertThat(completedReads).hasSize(101).element(4).isEqualTo("small");
-    assertThat(queue.isEmpty()).isTrue();
   }
 
   @Test
