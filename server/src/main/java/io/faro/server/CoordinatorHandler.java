@@ -37,7 +37,6 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   /** The saved map is no base for a delta: an earlier version may have saved it without racks. */
   private boolean mapReceived;
 
-
   /** The peers that stood by are known only from the first heartbeat's cluster map. */
   private boolean standbyReleaseDue;
 
