@@ -56,7 +56,7 @@ A first test with 100 random lists passed on the faulty code. A holder is in fro
 it. The test now selects the lists in which that happens.
 
 One interval remains. A writer whose map predates the join, by at most 5 s, can write to the displaced server. That server copies the blocks
-250 ms later. If it is erased before it has, the other holder keeps one copy without knowing.
+250 ms later. If it crashes before it has, the other holder keeps one copy without knowing.
 
 ## The status of a server that cannot check
 

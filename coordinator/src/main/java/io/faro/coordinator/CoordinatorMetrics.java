@@ -13,6 +13,7 @@ import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeState;
@@ -125,7 +126,7 @@ final class CoordinatorMetrics {
         "Bytes that wait for a repair or a decommission copy",
         (double)
             status.getServersList().stream()
-                .filter(ServerStatus::getLive)
+                .filter(server -> server.getStatus() != MemberStatus.MEMBER_STATUS_DEAD)
                 .mapToLong(ServerStatus::getUnderReplicatedBytes)
                 .sum());
     addGauge(

@@ -53,6 +53,13 @@ public final class Display {
             .sum());
   }
 
+  /** Returns the total of under-replicated bytes, and how many servers could not report theirs. */
+  public static String formatUnderReplicatedBytes(List<ServerStatus> servers) {
+    long uncheckedCount = servers.stream().filter(ServerStatus::getRepairCheckPending).count();
+    return formatTotalBytes(servers, ServerStatus::getUnderReplicatedBytes)
+        + (uncheckedCount == 0 ? "" : " (unchecked servers: " + uncheckedCount + ")");
+  }
+
   public static String formatMillis(long millis) {
     long seconds = millis / 1000;
     if (seconds < 60) {

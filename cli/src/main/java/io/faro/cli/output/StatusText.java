@@ -4,6 +4,7 @@ import static io.faro.transport.Display.formatBytes;
 import static io.faro.transport.Display.formatEnum;
 import static io.faro.transport.Display.formatMillis;
 import static io.faro.transport.Display.formatTotalBytes;
+import static io.faro.transport.Display.formatUnderReplicatedBytes;
 import static io.faro.transport.Display.sumDisks;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -64,9 +65,7 @@ public final class StatusText {
                         formatTotalBytes(
                             servers, server -> sumDisks(server, DiskReport::getFreeBytes)),
                         status.getDiskFormat()))
-            .addRow(
-                "Under-replicated",
-                formatTotalBytes(servers, ServerStatus::getUnderReplicatedBytes))
+            .addRow("Under-replicated", formatUnderReplicatedBytes(servers))
             .addRow(
                 "Applications",
                 "%d running, %d over the quota of %s"

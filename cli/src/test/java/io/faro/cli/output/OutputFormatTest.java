@@ -71,6 +71,18 @@ class OutputFormatTest {
         .containsPattern("host-2 +/a +unknown");
   }
 
+  @Test
+  void statusNamesAStoppedServerThatHasNotCheckedItsBlocks() {
+    ServerStatus.Builder server =
+        ServerStatus.newBuilder()
+            .setStatus(MemberStatus.MEMBER_STATUS_MAINTENANCE)
+            .setRepairCheckPending(true)
+            .setUnderReplicatedBytes(70);
+
+    assertThat(StatusText.formatCluster(ClusterStatus.newBuilder().addServers(server).build()))
+        .containsPattern("Under-replicated +70 B \\(unchecked servers: 1\\)");
+  }
+
   private static DiskReport.Builder newDisk(String path, String state) {
     return DiskReport.newBuilder()
         .setPath(path)

@@ -4,6 +4,7 @@ import static io.faro.transport.Display.formatBytes;
 import static io.faro.transport.Display.formatEnum;
 import static io.faro.transport.Display.formatMillis;
 import static io.faro.transport.Display.formatTotalBytes;
+import static io.faro.transport.Display.formatUnderReplicatedBytes;
 import static io.faro.transport.Display.sumDisks;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -104,10 +105,7 @@ final class StatusPage {
             "on disk, "
                 + formatTotalBytes(servers, server -> sumDisks(server, DiskReport::getFreeBytes))
                 + " free"),
-        Html.of(
-            total,
-            formatTotalBytes(servers, ServerStatus::getUnderReplicatedBytes),
-            "under-replicated"));
+        Html.of(total, formatUnderReplicatedBytes(servers), "under-replicated"));
   }
 
   private static Html renderUpgrade(UpgradeStatus upgrade) {
