@@ -77,6 +77,7 @@ class SecurityIT {
               "acquire_credit",
               "locate",
               "fetch",
+              "fetch_ranges",
               "report_corruption",
               "report_waits",
               "flush",

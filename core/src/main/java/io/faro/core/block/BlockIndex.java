@@ -20,6 +20,11 @@ public final class BlockIndex {
     this(ByteBuffer.allocate(0));
   }
 
+  /** Creates an empty index with room for {@code entryCount} entries. */
+  public BlockIndex(int entryCount) {
+    this(ByteBuffer.allocate(entryCount * ENTRY_BYTES));
+  }
+
   private BlockIndex(ByteBuffer entries) {
     this.entries = entries;
   }

@@ -11,7 +11,7 @@ public final class RangeFilter {
   private final int[] blockOffsets;
 
   private final BitSet selectedBlocks = new BitSet();
-  private final BlockIndex entries = new BlockIndex();
+  private final BlockIndex entries;
   private int remainingBytes;
   private int previousRange;
 
@@ -39,6 +39,7 @@ public final class RangeFilter {
         throw new IllegalArgumentException("range " + index + " does not follow its predecessor");
       }
     }
+    this.entries = new BlockIndex(blockOffsets[ranges.size()]);
   }
 
   /** Returns the selected entries, in the order in which they were added. */

@@ -34,6 +34,7 @@ import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -42,12 +43,13 @@ import java.util.function.Supplier;
  */
 public final class ReadService {
   private static final int MAX_INDEX_PAGE_BYTES = Limits.MAX_FETCH_BLOCKS * BlockIndex.ENTRY_BYTES;
-  private static final int INDEX_THREAD_COUNT = 4;
+  private static final int INDEX_THREAD_COUNT = 8;
 
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
   private final ReadQueue queue;
+  private final Executor indexExecutor;
   private final RangeReader rangeReader;
   private final ReadProgress progress;
 
@@ -62,8 +64,8 @@ public final class ReadService {
     this.phase = phase;
     this.applications = applications;
     this.queue = new ReadQueue(platform, counters, readBufferBytes);
-    this.rangeReader =
-        new RangeReader(store, platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT));
+    this.indexExecutor = platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT);
+    this.rangeReader = new RangeReader(store, indexExecutor);
     this.progress = new ReadProgress(platform);
   }
 
@@ -158,8 +160,7 @@ public final class ReadService {
         call,
         newDemand(call, query.shuffle(), query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES, 0, 0),
         () ->
-            rangeReader
-                .summarize(query, control, call.getRequest().getMaxRangeBytes())
+            summarize(call, query, control)
                 .thenApply(
                     summary ->
                         toReply(
@@ -172,13 +173,22 @@ public final class ReadService {
     LocateQuery indexQuery =
         new LocateQuery(
             query.shuffle(), query.partitionRanges(), query.attempts(), 0, query.cursor());
-    int maxRangeBytes = call.getRequest().getMaxRangeBytes();
     int indexBytes = ReadQueue.SMALL_READ_BYTES;
     return queue
         .runStep(
             newDemand(call, query.shuffle(), indexBytes, indexBytes, 0),
-            () -> rangeReader.summarize(indexQuery, control, maxRangeBytes))
+            () -> summarize(call, indexQuery, control))
         .thenCompose(summary -> respondWithSummary(call, query, control, summary));
+  }
+
+  /** A request without inline bytes is usually one of several parts of a wide search. */
+  private CompletableFuture<Summary> summarize(
+      Call<LocateRequest, LocateResponse> call, LocateQuery query, ReadControl control) {
+    LocateRequest request = call.getRequest();
+    Executor executor = request.getMaxInlineBytes() > 0 ? Runnable::run : indexExecutor;
+    return CompletableFuture.completedFuture(query)
+        .thenComposeAsync(
+            ignored -> rangeReader.summarize(query, control, request.getMaxRangeBytes()), executor);
   }
 
   /** Sends the blocks if all fit in the response and are readable, and otherwise their ranges. */

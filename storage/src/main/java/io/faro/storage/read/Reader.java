@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
-import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
@@ -88,7 +87,7 @@ public final class Reader {
 
   public CompletableFuture<ByteBuf> fetch(
       ShuffleKey key, BlockIndex requests, boolean verifyMemory, ReadControl control) {
-    checkFetchSize(requests);
+    requests.checkFetchSize();
     Map<Long, int[]> requestsByRun = groupByRun(requests);
     ReadOperation read = new ReadOperation(context, buffer, cache, loader, key, control);
     Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
@@ -157,7 +156,9 @@ public final class Reader {
 
   private CompletableFuture<LocateResult> buildPage(
       ReadOperation read, List<Selection> selections, int maxInlineBytes, long cursorAfterRuns) {
-    BlockIndex entries = new BlockIndex();
+    int selectedCount = selections.stream().mapToInt(Selection::size).sum();
+    BlockIndex entries =
+        new BlockIndex(maxInlineBytes > 0 ? 0 : Math.min(MAX_PAGE_ENTRIES, selectedCount));
     List<Selection> inlineSelections = new ArrayList<>();
     int remainingCount = MAX_PAGE_ENTRIES;
     int remainingBytes = maxInlineBytes;
@@ -277,18 +278,5 @@ public final class Reader {
     Map<Long, int[]> requestsByRun = new LinkedHashMap<>();
     builders.forEach((runId, builder) -> requestsByRun.put(runId, builder.build().toArray()));
     return requestsByRun;
-  }
-
-  private static void checkFetchSize(BlockIndex requests) {
-    long byteCount = 0;
-    for (int index = 0; index < requests.size(); index++) {
-      byteCount += (long) BlockFormat.HEADER_BYTES + requests.getPayloadLength(index);
-    }
-    if (requests.size() > Limits.MAX_FETCH_BLOCKS || byteCount > Limits.MAX_FETCH_BYTES) {
-      throw new IllegalArgumentException(
-          "a fetch of %d blocks and %d bytes exceeds the limit of %d blocks and %d bytes"
-              .formatted(
-                  requests.size(), byteCount, Limits.MAX_FETCH_BLOCKS, Limits.MAX_FETCH_BYTES));
-    }
   }
 }

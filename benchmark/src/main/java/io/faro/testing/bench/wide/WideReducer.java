@@ -45,7 +45,7 @@ public final class WideReducer {
   private static final int MAPS_PER_WAVE = 10_000;
   private static final int PATTERN_OFFSET_COUNT = 1 << 20;
   private static final int HEAP_SAMPLE_INTERVAL_BYTES = 250_000_000;
-  private static final int WARM_UP_READ_COUNT = 20;
+  private static final int WARM_UP_READ_COUNT = 8;
 
   /** It gives runs of 8 MiB, which is one partition's part of a run on a full-size server. */
   private static final String BUFFER_SIZE = "512m";
@@ -87,10 +87,12 @@ public final class WideReducer {
   private void measureReads(
       BenchCluster cluster, FaroClient client, Application application, Report report)
       throws IOException {
-    Shuffle warmUpShuffle = writeShuffle(client, application, runCount, (mapCount + 9) / 10);
+    // It exceeds the buffer too, so that the compiler sees the path through the disk.
+    Shuffle warmUpShuffle = writeShuffle(client, application, runCount, (2 * mapCount + 4) / 5);
     for (int index = 0; index < WARM_UP_READ_COUNT; index++) {
       readShuffle(cluster, client, warmUpShuffle, false);
     }
+    Blocking.await(application.deleteShuffle(runCount, mapCount));
     List<Read> reads = new ArrayList<>();
     for (int shuffleId = 0; shuffleId < runCount; shuffleId++) {
       Shuffle shuffle = writeShuffle(client, application, shuffleId, mapCount);
