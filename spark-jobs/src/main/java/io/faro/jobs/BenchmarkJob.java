@@ -43,6 +43,11 @@ final class BenchmarkJob implements DriverJob {
     }
   }
 
+  /** Keeps the shuffles of {@code rdd} until the next {@link Cleanup}. */
+  static void retainShuffles(RDD<?> rdd) {
+    retainedShuffles.add(rdd);
+  }
+
   @Override
   public Serializable run(SparkSession session, Serializable argument) throws Exception {
     Submission submission = (Submission) argument;
@@ -77,7 +82,7 @@ final class BenchmarkJob implements DriverJob {
           null);
     } finally {
       if (submission.retainsShuffle()) {
-        retainedShuffles.add(shuffled.rdd());
+        retainShuffles(shuffled.rdd());
       } else {
         shuffled.rdd().cleanShuffleDependencies(false);
       }

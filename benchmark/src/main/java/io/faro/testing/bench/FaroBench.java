@@ -7,6 +7,7 @@ import io.faro.core.config.Values;
 import io.faro.testing.bench.control.ControlPlaneScenario;
 import io.faro.testing.bench.upgrade.MergeCommand;
 import io.faro.testing.bench.upgrade.UpgradeScenario;
+import io.faro.testing.bench.wide.WideShuffleScenario;
 import io.faro.testing.faults.CheckHistoryScenario;
 import io.faro.testing.faults.FaultsScenario;
 import io.faro.testing.faults.OverloadScenario;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Command;
       SplitStormScenario.class,
       SlowRestartScenario.class,
       ThroughputScenario.class,
+      WideShuffleScenario.class,
       HotPartitionScenario.class,
       RecoveryScenario.class,
       LargeBufferScenario.class,
@@ -57,7 +59,7 @@ public final class FaroBench {
   public static void main(String[] arguments) {
     Logging.configure(Level.INFO);
     // At INFO these report each restart once for every process or application.
-    for (String name : List.of("io.faro.cli.supervisor", "io.faro.client")) {
+    for (String name : List.of("io.faro.cli.supervisor", "io.faro.client", "io.faro.server")) {
       ((Logger) LoggerFactory.getLogger(name)).setLevel(Level.WARN);
     }
     System.exit(createCommandLine().execute(arguments));

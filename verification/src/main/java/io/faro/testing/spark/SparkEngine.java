@@ -26,6 +26,13 @@ public final class SparkEngine implements Engine {
   /** The result of {@code QueryJob}, with the plan after adaptive execution. */
   public record QueryResult(long value, String plan) implements Serializable {}
 
+  /** The argument of {@code RowShuffleJob}. */
+  public record RowShuffle(long seed, int mapCount, long rowsPerMap, int partitionCount)
+      implements Serializable {}
+
+  /** The result of {@code RowShuffleJob}. The checksum does not depend on the order of the rows. */
+  public record RowShuffleResult(long checksum, long writtenBytes) implements Serializable {}
+
   private final SparkDriver driver;
 
   private SparkEngine(SparkDriver driver) {
@@ -67,6 +74,11 @@ public final class SparkEngine implements Engine {
   /** Runs {@code query} in a new session. */
   public QueryResult runQuery(Query query) {
     return driver.submitJob("QueryJob", query, QueryResult.class).join();
+  }
+
+  /** Runs {@code shuffle}, and retains its data. */
+  public RowShuffleResult shuffleRows(RowShuffle shuffle) {
+    return driver.submitJob("RowShuffleJob", shuffle, RowShuffleResult.class).join();
   }
 
   @Override

@@ -58,13 +58,7 @@ public final class SparkOptions {
   public SparkEngine openEngine(
       Map<String, String> faroOptions, int localSlotCount, Path scratchDirectory)
       throws IOException {
-    SparkSetup setup =
-        new SparkSetup(
-                sparkHome == null ? SparkSetup.getBundledSparkHome(3) : sparkHome,
-                master == null ? "local[" + localSlotCount + ",4]" : master)
-            .addJvmOptions(List.of("-Xms4g", "-Xmx8g"))
-            .addJvmOptions(jvmOptions)
-            .setProperty("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
+    SparkSetup setup = createSetup(localSlotCount);
     if (shuffle == Shuffle.FARO) {
       setup.addFaroPlugin(faroOptions);
     }
@@ -78,5 +72,22 @@ public final class SparkOptions {
           "set spark.shuffle.manager if and only if --spark-shuffle is OTHER");
     }
     return SparkEngine.open(setup, directory == null ? scratchDirectory : directory);
+  }
+
+  /** Starts an application with the same properties and the built-in shuffle, as a reference. */
+  public SparkEngine openBuiltInEngine(int localSlotCount, Path scratchDirectory)
+      throws IOException {
+    SparkSetup setup = createSetup(localSlotCount);
+    properties.forEach(setup::setProperty);
+    return SparkEngine.open(setup, scratchDirectory);
+  }
+
+  private SparkSetup createSetup(int localSlotCount) {
+    return new SparkSetup(
+            sparkHome == null ? SparkSetup.getBundledSparkHome(3) : sparkHome,
+            master == null ? "local[" + localSlotCount + ",4]" : master)
+        .addJvmOptions(List.of("-Xms4g", "-Xmx8g"))
+        .addJvmOptions(jvmOptions)
+        .setProperty("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
   }
 }
