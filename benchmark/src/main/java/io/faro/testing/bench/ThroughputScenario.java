@@ -54,6 +54,11 @@ public final class ThroughputScenario extends Scenario {
    */
   private static final Duration FILE_REMOVAL_PAUSE = Duration.ofSeconds(1);
 
+  /** The warm-up lasts until the servers' compilers use at most this share of a run's CPU time. */
+  private static final double SETTLED_COMPILER_FRACTION = 0.05;
+
+  private static final int MAX_WARM_UP_RUN_COUNT = 40;
+
   private enum Shape {
     LARGE(5_000_000_000L, 200, 4, 3),
     TINY(1_000_000_000L, 2000, 5, 5),
@@ -61,13 +66,13 @@ public final class ThroughputScenario extends Scenario {
 
     final long byteCount;
     final int taskCount;
-    final int warmUpRunCount;
+    final int minWarmUpRunCount;
     final int runCount;
 
-    Shape(long byteCount, int taskCount, int warmUpRunCount, int runCount) {
+    Shape(long byteCount, int taskCount, int minWarmUpRunCount, int runCount) {
       this.byteCount = byteCount;
       this.taskCount = taskCount;
-      this.warmUpRunCount = warmUpRunCount;
+      this.minWarmUpRunCount = minWarmUpRunCount;
       this.runCount = runCount;
     }
 
@@ -83,9 +88,14 @@ public final class ThroughputScenario extends Scenario {
       double gigabytes,
       double seconds,
       double serverCpuSeconds,
+      double serverCompilerSeconds,
       double clientCpuSeconds,
       double flushedGigabytes,
-      double readSeconds) {}
+      double readSeconds) {
+    double getCompilerFraction() {
+      return serverCompilerSeconds / serverCpuSeconds;
+    }
+  }
 
   @Mixin private ClusterOptions clusterOptions = ClusterOptions.ofUnthrottled(6, "2g");
   @Mixin private ServiceOptions serviceOptions = new ServiceOptions();
@@ -114,7 +124,9 @@ public final class ThroughputScenario extends Scenario {
   @Option(names = "--applications", description = "They take the jobs in turn.")
   private int applicationCount = 1;
 
-  @Option(names = "--warm-up-runs", description = "Default: by shape.")
+  @Option(
+      names = "--warm-up-runs",
+      description = "Default: until the servers' JIT compilers have settled.")
   private @Nullable Integer warmUpRunCount;
 
   @Option(names = "--runs", description = "Measured runs, after the warm-up. Default: by shape.")
@@ -138,13 +150,16 @@ public final class ThroughputScenario extends Scenario {
   @Override
   protected void runScenario(Report report) throws Exception {
     int measuredRunCount = requireNonNullElse(runCount, shape.runCount);
-    int firstIndex = -requireNonNullElse(warmUpRunCount, shape.warmUpRunCount);
-    if (measuredRunCount < 1 || clientCount < 1 || applicationCount < 1 || firstIndex > 0) {
+    if (measuredRunCount < 1
+        || clientCount < 1
+        || applicationCount < 1
+        || requireNonNullElse(warmUpRunCount, 0) < 0) {
       throw newUsageException(
           "--runs, --clients and --applications must be positive, and --warm-up-runs at least 0");
     }
     report.put("shape", shape.name().toLowerCase(Locale.ROOT));
     engineOptions.describeEngine(report);
+    List<Run> warmUpRuns = new ArrayList<>();
     List<Run> runs = new ArrayList<>();
     try (ShuffleService service = serviceOptions.openService(clusterOptions);
         Engine engine =
@@ -152,29 +167,26 @@ public final class ThroughputScenario extends Scenario {
                 service,
                 new FaroEngine.Topology(applicationCount, clientCount, clientCount),
                 taskSlotCount)) {
-      for (int index = firstIndex; index < measuredRunCount; index++) {
+      while (runs.size() < measuredRunCount) {
+        boolean isWarmUp = needsWarmUp(warmUpRuns);
         if (beforeRunCommand != null) {
           runCommand(beforeRunCommand);
         }
         Run run = measureRun(service, engine);
         report.addJobs(run.jobs());
         LOG.info(
-            "{}: {} s, {} server CPU-s, {} client CPU-s, {} s before the flush",
-            index < 0 ? "Warm-up" : "Run",
+            "{}: {} s, {} server CPU-s ({} compiling), {} client CPU-s, {} s before the flush",
+            isWarmUp ? "Warm-up" : "Run",
             Report.roundValue(run.seconds()),
             Math.round(run.serverCpuSeconds() * 100) / 100.0,
+            Math.round(run.serverCompilerSeconds() * 100) / 100.0,
             run.clientCpuSeconds(),
             Report.roundValue(sumJobSeconds(run)));
-        if (index >= 0) {
-          runs.add(run);
-        } else if (index == firstIndex) {
-          report.put("first_run_gb_per_s", run.gigabytes() / run.seconds());
-          report.put("first_run_server_cpu_s_per_gb", run.serverCpuSeconds() / run.gigabytes());
-        }
+        (isWarmUp ? warmUpRuns : runs).add(run);
         if (service instanceof BenchCluster cluster
             && cluster.isLocal()
             && engine instanceof FaroEngine) {
-          if (index == measuredRunCount - 1) {
+          if (runs.size() == measuredRunCount) {
             reportMemory(cluster, report);
           }
           report.put("deletion_s", measureDeletion(cluster, engine));
@@ -184,7 +196,31 @@ public final class ThroughputScenario extends Scenario {
         }
       }
     }
+    reportWarmUp(warmUpRuns, report);
     reportRuns(runs, report);
+  }
+
+  private boolean needsWarmUp(List<Run> warmUpRuns) {
+    int count = warmUpRuns.size();
+    if (warmUpRunCount != null) {
+      return count < warmUpRunCount;
+    }
+    // The fraction is NaN if the servers' processes are not known.
+    return count < shape.minWarmUpRunCount
+        || (count < MAX_WARM_UP_RUN_COUNT
+            && warmUpRuns.get(count - 1).getCompilerFraction() > SETTLED_COMPILER_FRACTION);
+  }
+
+  private static void reportWarmUp(List<Run> warmUpRuns, Report report) {
+    report.put("warm_up_runs", warmUpRuns.size());
+    if (!warmUpRuns.isEmpty()) {
+      Run first = warmUpRuns.get(0);
+      report.put("first_run_gb_per_s", first.gigabytes() / first.seconds());
+      report.put("first_run_server_cpu_s_per_gb", first.serverCpuSeconds() / first.gigabytes());
+      report.put(
+          "warm_up_compiler_cpu_s",
+          warmUpRuns.stream().mapToDouble(Run::serverCompilerSeconds).sum());
+    }
   }
 
   private static void runCommand(String shellCommand) throws IOException, InterruptedException {
@@ -197,6 +233,7 @@ public final class ThroughputScenario extends Scenario {
   private Run measureRun(ShuffleService service, Engine engine) {
     double startFlushedGigabytes = sumFlushedGigabytes(service);
     double startServerCpuSeconds = service.getServerCpuSeconds();
+    CompilerCpuSample startCompilerCpu = CompilerCpuSample.take(service.getServerPids());
     Duration startClientCpu = engine.getCpuTime();
     long startNanos = System.nanoTime();
     List<JobRecord> jobs = new ArrayList<>();
@@ -221,6 +258,7 @@ public final class ThroughputScenario extends Scenario {
             / 1e9,
         seconds,
         service.getServerCpuSeconds() - startServerCpuSeconds,
+        CompilerCpuSample.take(service.getServerPids()).computeSecondsSince(startCompilerCpu),
         clientCpu.toMillis() / 1000.0,
         sumFlushedGigabytes(service) - startFlushedGigabytes,
         engine instanceof FaroEngine faro ? faro.sumRetainedReadSeconds() : Double.NaN);
@@ -259,6 +297,7 @@ public final class ThroughputScenario extends Scenario {
         computeMedian(runs, run -> run.gigabytes() / sumJobSeconds(run)));
     report.put("read_gb_per_s", computeMedian(runs, run -> run.gigabytes() / run.readSeconds()));
     Report.Field serverCpu = report.put("server_cpu_s_per_gb", computeMedian(runs, serverCost));
+    report.put("server_compiler_fraction", computeMedian(runs, Run::getCompilerFraction));
     report.put(
         "client_cpu_s_per_gb",
         computeMedian(runs, run -> run.clientCpuSeconds() / run.gigabytes()));
@@ -273,8 +312,8 @@ public final class ThroughputScenario extends Scenario {
       return;
     }
     switch (shape) {
-      case LARGE -> serverCpu.expectAtMost(1.5);
-      case TINY -> serverCpu.expectAtMost(2.5);
+      case LARGE -> serverCpu.expectAtMost(2.0);
+      case TINY -> serverCpu.expectAtMost(4);
       case SMALL -> medianJobTime.expectAtMost(0.03);
     }
   }

@@ -164,10 +164,9 @@ public final class BenchCluster implements ShuffleService {
   }
 
   @Override
-  public double getServerCpuSeconds() {
+  public List<Long> getServerPids() {
     List<LocalNode> servers = localCluster == null ? List.of() : localCluster.getServers();
-    return ShuffleService.sumCpuSeconds(
-        servers.stream().map(server -> server.getPid().orElseThrow()).toList());
+    return servers.stream().map(server -> server.getPid().orElseThrow()).toList();
   }
 
   public int getServerId(LocalNode server) {

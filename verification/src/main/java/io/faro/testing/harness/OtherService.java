@@ -25,8 +25,8 @@ record OtherService(int serverCount, List<Long> serverPids, TemporaryDirectory s
   }
 
   @Override
-  public double getServerCpuSeconds() {
-    return ShuffleService.sumCpuSeconds(serverPids);
+  public List<Long> getServerPids() {
+    return serverPids;
   }
 
   @Override

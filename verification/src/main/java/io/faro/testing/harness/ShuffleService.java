@@ -2,6 +2,7 @@ package io.faro.testing.harness;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,15 +17,16 @@ public interface ShuffleService extends AutoCloseable {
   /** Returns a new directory that is deleted with this object. */
   Path createScratchDirectory() throws IOException;
 
-  /** Returns the CPU time of the current server processes, or NaN if they are not known. */
-  double getServerCpuSeconds();
+  /** Returns the ids of the current server processes, or none if they are not known. */
+  List<Long> getServerPids();
 
   @Override
   void close();
 
-  /** Returns the total CPU time of the processes with the given ids, or NaN if there is none. */
-  static double sumCpuSeconds(Iterable<Long> pids) {
-    double seconds = pids.iterator().hasNext() ? 0 : Double.NaN;
+  /** Returns the CPU time of the current server processes, or NaN if they are not known. */
+  default double getServerCpuSeconds() {
+    List<Long> pids = getServerPids();
+    double seconds = pids.isEmpty() ? Double.NaN : 0;
     for (long pid : pids) {
       seconds +=
           ProcessHandle.of(pid)
