@@ -1,9 +1,16 @@
 package io.faro.spark.codec;
 
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import com.github.luben.zstd.ZstdDecompressCtx;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
@@ -11,6 +18,7 @@ import org.apache.spark.SparkConf;
 import org.apache.spark.io.CompressionCodec;
 import org.apache.spark.io.CompressionCodec$;
 import org.apache.spark.io.LZ4CompressionCodec;
+import org.apache.spark.io.ZStdCompressionCodec;
 
 /** Compresses whole chunks with the codec that Spark is configured to use. Thread-safe. */
 interface Compressor {
@@ -25,6 +33,9 @@ interface Compressor {
       return Optional.empty();
     }
     CompressionCodec codec = CompressionCodec$.MODULE$.createCodec(conf);
+    if (codec instanceof ZStdCompressionCodec) {
+      return Optional.of(new Zstandard(conf.getInt("spark.io.compression.zstd.level", 1)));
+    }
     return Optional.of(codec instanceof LZ4CompressionCodec ? new Lz4() : new Streaming(codec));
   }
 
@@ -45,6 +56,51 @@ interface Compressor {
     public int decompress(ByteArray source, ByteArray target) {
       return decompressor.decompress(
           source.getBytes(), 0, source.getLength(), target.getBytes(), 0, target.getLength());
+    }
+  }
+
+  /**
+   * Zstandard frames from reused contexts, whose creation costs as much as compressing 2 KB. The
+   * pools hold one context for each thread that has used them at the same time.
+   */
+  final class Zstandard implements Compressor {
+    private final int level;
+    private final Queue<ZstdCompressCtx> compressors = new ConcurrentLinkedQueue<>();
+    private final Queue<ZstdDecompressCtx> decompressors = new ConcurrentLinkedQueue<>();
+
+    Zstandard(int level) {
+      this.level = level;
+    }
+
+    @Override
+    public void compress(ByteArray source, ByteArray target) {
+      target.setLength((int) Zstd.compressBound(source.getLength()));
+      ZstdCompressCtx context =
+          requireNonNullElseGet(compressors.poll(), () -> new ZstdCompressCtx().setLevel(level));
+      try {
+        target.setLength(
+            context.compressByteArray(
+                target.getBytes(),
+                0,
+                target.getLength(),
+                source.getBytes(),
+                0,
+                source.getLength()));
+      } finally {
+        compressors.add(context);
+      }
+    }
+
+    @Override
+    public int decompress(ByteArray source, ByteArray target) {
+      ZstdDecompressCtx context =
+          requireNonNullElseGet(decompressors.poll(), ZstdDecompressCtx::new);
+      try {
+        return context.decompressByteArray(
+            target.getBytes(), 0, target.getLength(), source.getBytes(), 0, source.getLength());
+      } finally {
+        decompressors.add(context);
+      }
     }
   }
 
