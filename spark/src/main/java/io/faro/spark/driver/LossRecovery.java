@@ -6,6 +6,7 @@ import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.Placement;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.rdd.RDD;
@@ -128,8 +130,10 @@ final class LossRecovery {
   /** Adds to {@code lostAttemptIds} until all partitions are searched or the timeout expires. */
   private void searchLostAttempts(
       ShuffleHandle handle, MapStatus[] statuses, Set<Long> lostAttemptIds, long deadlineNanos) {
-    int[] partitions = interleaveGroups(handle);
-    for (int start = 0; start < partitions.length && System.nanoTime() - deadlineNanos < 0; ) {
+    int partitionCount = handle.getPartitionCount();
+    // In Spark's order, even a search that times out has sampled every group's servers.
+    PartitionLayout layout = new PartitionLayout(partitionCount);
+    for (int start = 0; start < partitionCount && System.nanoTime() - deadlineNanos < 0; ) {
       List<MapStatus> remaining =
           Arrays.stream(statuses)
               .filter(status -> !lostAttemptIds.contains(status.mapId()))
@@ -137,12 +141,13 @@ final class LossRecovery {
       if (remaining.isEmpty()) {
         return;
       }
-      int end = Math.min(partitions.length, start + 1 + PAIRS_PER_REQUEST / remaining.size());
+      int end = Math.min(partitionCount, start + 1 + PAIRS_PER_REQUEST / remaining.size());
       ReadRequest.Builder request = ReadRequest.newBuilder();
       for (MapStatus status : remaining) {
         int hint = MapLocations.getLocationHint(status.location());
-        Arrays.stream(partitions, start, end)
+        IntStream.range(start, end)
             .filter(partition -> status.getSizeForBlock(partition) > 0)
+            .map(layout::toStoredPartition)
             .forEach(partition -> request.addStream(status.mapId(), hint, partition));
       }
       try {
@@ -155,19 +160,5 @@ final class LossRecovery {
       }
       start = end;
     }
-  }
-
-  /** Orders the partitions so that a search that times out has sampled every group's servers. */
-  private static int[] interleaveGroups(ShuffleHandle handle) {
-    int[] partitions = new int[handle.getPartitionCount()];
-    for (int offset = 0, count = 0; count < partitions.length; offset++) {
-      for (int group = 0; group < handle.getGroupCount(); group++) {
-        int partition = handle.getStartPartition(group) + offset;
-        if (partition < handle.getStartPartition(group + 1)) {
-          partitions[count++] = partition;
-        }
-      }
-    }
-    return partitions;
   }
 }

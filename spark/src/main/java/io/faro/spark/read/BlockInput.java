@@ -6,6 +6,7 @@ import io.faro.client.MissingDataException;
 import io.faro.client.ReadRequest;
 import io.faro.spark.driver.DriverClient;
 import io.faro.spark.shuffle.FetchFailures;
+import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
@@ -44,6 +45,7 @@ final class BlockInput extends InputStream {
   private final TaskContext context;
   private final ShuffleReadMetricsReporter metrics;
   private final IndexMemory memory;
+  private final PartitionLayout layout;
   private final int endPartition;
   private final byte[] singleByte = new byte[1];
   private int nextPartition;
@@ -62,6 +64,7 @@ final class BlockInput extends InputStream {
     this.outputs = outputs;
     this.metrics = metrics;
     this.memory = new IndexMemory(context.taskMemoryManager());
+    this.layout = new PartitionLayout(shuffle.handle().dependency().partitioner().numPartitions());
     this.nextPartition = range.startPartition();
     this.endPartition = range.endPartition();
   }
@@ -73,7 +76,7 @@ final class BlockInput extends InputStream {
     if (current != null && nextPartition < endPartition) {
       int start = nextPartition;
       nextPartition += memory.reservePartitions(endPartition - start, current.getMapCount());
-      ReadRequest request = current.createRequest(start, nextPartition);
+      ReadRequest request = current.createRequest(layout, start, nextPartition);
       batch =
           new Batch(
               new BlockingReader(
@@ -116,8 +119,11 @@ final class BlockInput extends InputStream {
 
   private AssertionError failFetch(MissingDataException cause) {
     new DriverClient(shuffle.handle(), context).reportLoss(cause);
-    return FetchFailures.failTask(
-        cause.getShuffleId(), cause.getPartition(), cause.toString(), cause);
+    int partition = layout.toSparkPartition(cause.getPartition());
+    String message =
+        "cannot read reduce partition %d, which is stored as partition %d: %s"
+            .formatted(partition, cause.getPartition(), cause);
+    return FetchFailures.failTask(cause.getShuffleId(), partition, message, cause);
   }
 
   private synchronized void reportMetrics(Batch current) {

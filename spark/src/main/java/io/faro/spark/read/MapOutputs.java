@@ -5,6 +5,7 @@ import io.faro.core.Hashing;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
 import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.Placement;
 import io.faro.spark.shuffle.ReadDigest;
 import io.faro.spark.shuffle.ReadRange;
@@ -62,13 +63,13 @@ public final class MapOutputs {
     return statuses.length;
   }
 
-  ReadRequest createRequest(int startPartition, int endPartition) {
+  ReadRequest createRequest(PartitionLayout layout, int startPartition, int endPartition) {
     ReadRequest.Builder request = ReadRequest.newBuilder();
     for (MapStatus status : statuses) {
       int hint = MapLocations.getLocationHint(status.location());
       for (int partition = startPartition; partition < endPartition; partition++) {
         if (status.getSizeForBlock(partition) != 0) {
-          request.addStream(status.mapId(), hint, partition);
+          request.addStream(status.mapId(), hint, layout.toStoredPartition(partition));
         }
       }
     }

@@ -9,8 +9,10 @@ import io.faro.spark.driver.DriverClient;
 import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
+import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
+import java.util.Arrays;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
@@ -35,6 +37,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
   private final FaroShuffleHandle handle;
   private final ShuffleDependency<Object, Object, Object> dependency;
   private final Partitioner partitioner;
+  private final int[] storedPartitions;
   private final Serializer serializer;
   private final long mapId;
   private final TaskContext context;
@@ -57,6 +60,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     this.metrics = metrics;
     this.driver = new DriverClient(handle, context);
     int partitionCount = partitioner.numPartitions();
+    this.storedPartitions = new PartitionLayout(partitionCount).listStoredPartitions();
     this.rowChecksums = SparkVersions.getRowChecksums(dependency);
     // Spark's row checksums cover the same content.
     this.digest =
@@ -102,7 +106,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     while (records.hasNext()) {
       Product2<Object, Object> record = records.next();
       Object key = record._1();
-      int partition = partitioner.getPartition(key);
+      int partition = storedPartitions[partitioner.getPartition(key)];
       recordWriter.writeRecord(partition, key, record._2());
       metrics.incRecordsWritten(1);
     }
@@ -112,7 +116,10 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     MapCommit commit = clientWriter.commit();
     metrics.incWriteTime(System.nanoTime() - startNanos);
     context.taskMetrics().incPeakExecutionMemory(recordWriter.getPeakMemoryBytes());
-    partitionLengths = commit.bytesPerPartition();
+    partitionLengths =
+        Arrays.stream(storedPartitions)
+            .mapToLong(stored -> commit.bytesPerPartition()[stored])
+            .toArray();
     long rowChecksum = SparkVersions.aggregateRowChecksums(rowChecksums);
     long digestValue =
         handle.getDigestMode() == DigestMode.NONE ? 0 : digest.getValue() + rowChecksum;

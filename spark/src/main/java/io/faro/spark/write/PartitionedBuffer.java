@@ -6,6 +6,7 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 
@@ -120,8 +121,11 @@ final class PartitionedBuffer extends OutputStream {
     long startNanos = System.nanoTime();
     encoder.expectBytes(dataBytes, last);
     sortSegments();
-    int segment = 0;
-    for (int index = 0; index < partitionOffsets.length; index++) {
+    // Attempts start at different partitions, so that they do not push to the same servers at once.
+    int startIndex = ThreadLocalRandom.current().nextInt(Math.max(1, partitionOffsets.length));
+    for (int count = 0; count < partitionOffsets.length; count++) {
+      int index = (startIndex + count) % partitionOffsets.length;
+      int segment = index == 0 ? 0 : partitionOffsets[index - 1];
       if (segment < partitionOffsets[index]) {
         encoder.startPartition(index);
         for (; segment < partitionOffsets[index]; segment++) {
