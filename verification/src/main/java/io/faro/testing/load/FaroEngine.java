@@ -97,9 +97,19 @@ public final class FaroEngine implements Engine {
     }
   }
 
-  /** Registers a job's shuffle with the next application. */
+  /** Registers a job's shuffle, and its size, with the next application. */
   public ShuffleJob registerJob(JobSpec job) {
     return registerJob(job, Application::registerShuffle);
+  }
+
+  /** Registers a job as Spark does: only its map attempts know their size. */
+  private ShuffleJob registerJobOfUnknownSize(JobSpec job) {
+    return registerJob(
+        job,
+        (application, spec) ->
+            application.registerShuffle(
+                ShuffleSpec.ofMapCount(
+                    spec.shuffleId(), spec.partitionCount(), job.mapCount(), durability)));
   }
 
   /** As {@link #registerJob(JobSpec)}, with one group for each list of first candidates. */
@@ -135,7 +145,7 @@ public final class FaroEngine implements Engine {
 
   @Override
   public CompletableFuture<JobOutcome> runJob(JobSpec job) {
-    return CompletableFuture.supplyAsync(() -> registerJob(job), executor)
+    return CompletableFuture.supplyAsync(() -> registerJobOfUnknownSize(job), executor)
         .thenCompose(
             shuffle ->
                 shuffle.runStages().whenComplete((outcome, failure) -> shuffle.deleteShuffle()));
@@ -143,7 +153,7 @@ public final class FaroEngine implements Engine {
 
   @Override
   public CompletableFuture<JobOutcome> runRetainedJob(JobSpec job) {
-    ShuffleJob shuffle = registerJob(job);
+    ShuffleJob shuffle = registerJobOfUnknownSize(job);
     retainedJobs.add(shuffle);
     return shuffle.runStages();
   }

@@ -140,6 +140,7 @@ public final class ShuffleJob {
   private MapAttempt openAttempt(int mapIndex, boolean committed) {
     int attemptId = committed ? mapIndex : job.mapCount() + mapIndex;
     MapWriter writer = getClient(attemptId).newWriter(handle, attemptId);
+    writer.expectBytes(job.byteCount() / job.mapCount());
     return new MapAttempt(job, data, mapIndex, committed, writer, executor);
   }
 
