@@ -37,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,16 +100,21 @@ public final class CoordinatorProcess {
     Tls.forNode(configuration);
   }
 
+  public static NettyNetwork openNetwork(Configuration configuration) {
+    return new NettyNetwork(IO_THREAD_COUNT, Tls.forNode(configuration));
+  }
+
   /**
    * Serves until SIGTERM, an upgrade's restart order, removal from the group or a failure.
    *
-   * @param networkDecorator applies to RPC connections, and not to the HTTP endpoint
+   * @param httpNetwork serves the HTTP endpoint
    * @return one of the exit codes of {@link NodeLifecycle}
    */
   public static int run(
       Configuration configuration,
-      UnaryOperator<Network> networkDecorator,
-      NodeLifecycle lifecycle) {
+      NodeLifecycle lifecycle,
+      Network rpcNetwork,
+      NettyNetwork httpNetwork) {
     CoordinatorProcess process = new CoordinatorProcess(configuration);
     CompletableFuture<Integer> exitCode = new CompletableFuture<>();
     // Halting replaces the exit code 143 of SIGTERM with the actual one.
@@ -131,7 +135,7 @@ public final class CoordinatorProcess {
                 },
                 "faro-shutdown"));
     try {
-      exitCode.complete(process.serveRequests(networkDecorator, lifecycle));
+      exitCode.complete(process.serveRequests(lifecycle, rpcNetwork, httpNetwork));
     } catch (ConfigurationException e) {
       LOG.error("{}", e.getMessage());
       exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
@@ -146,19 +150,17 @@ public final class CoordinatorProcess {
     return exitCode.join();
   }
 
-  private int serveRequests(UnaryOperator<Network> networkDecorator, NodeLifecycle lifecycle)
+  private int serveRequests(NodeLifecycle lifecycle, Network rpcNetwork, NettyNetwork httpNetwork)
       throws IOException {
     Supplier<KeyRing> keyRing =
         ReloadingValue.of(configuration.get(CoordinatorOptions.CLUSTER_KEY_FILE), KeyRing::load);
     Address address = getAdvertisedAddress(configuration);
     Optional<Address> httpAddress = configuration.find(CoordinatorOptions.HTTP_ADDRESS);
     try (Platform platform = new SystemPlatform((thread, failure) -> stopForFailure(failure));
-        NettyNetwork socketNetwork = new NettyNetwork(IO_THREAD_COUNT, Tls.forNode(configuration));
-        Network network = networkDecorator.apply(socketNetwork);
         RaftNode node =
             new RaftNode(
                 new RpcClient(
-                    platform, network, () -> keyRing.get().issue(Principal.of(Role.CLUSTER))),
+                    platform, rpcNetwork, () -> keyRing.get().issue(Principal.of(Role.CLUSTER))),
                 configuration.get(CoordinatorOptions.DATA_DIR),
                 address,
                 httpAddress
@@ -171,18 +173,18 @@ public final class CoordinatorProcess {
           new CoordinatorService(
               CoordinatorSettings.from(configuration),
               platform,
-              network,
+              rpcNetwork,
               keyRing,
               node,
               node.getGroup());
       service.start(rpcService);
       VersionCheckHandler.register(rpcService, platform, lifecycle);
       rpcService.handle(AdminMethods.GET_COUNTERS, call -> call.respond(readCounters(rpcService)));
-      try (RpcServer rpcServer = new RpcServer(platform, network, keyRing, rpcService)) {
+      try (RpcServer rpcServer = new RpcServer(platform, rpcNetwork, keyRing, rpcService)) {
         rpcServer.listen(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));
         if (httpAddress.isPresent()) {
           HttpEndpoint.listen(
-              socketNetwork,
+              httpNetwork,
               httpAddress.get(),
               keyRing,
               createRoutes(

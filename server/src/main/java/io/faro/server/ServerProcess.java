@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,26 +47,35 @@ public final class ServerProcess {
     Tls.forNode(configuration);
   }
 
+  public static FileAccess openFiles(Configuration configuration) {
+    return new LocalFileAccess(
+        configuration.get(ServerOptions.DIRECT_IO),
+        ServerOptions.findBufferDirectory(configuration));
+  }
+
+  public static NettyNetwork openNetwork(Configuration configuration) {
+    return new NettyNetwork(
+        Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()),
+        Tls.forNode(configuration));
+  }
+
   /**
    * Serves until a drain order or SIGTERM has completed a planned stop, and returns one of the exit
    * codes of {@link NodeLifecycle}. The caller then exits the JVM with it.
    *
    * @param configuration of {@link ServerOptions#ALL}
+   * @param httpNetwork serves the HTTP endpoint, and is closed after a planned stop
    */
-  public static int run(Configuration configuration, NodeLifecycle lifecycle) {
-    return run(configuration, UnaryOperator.identity(), UnaryOperator.identity(), lifecycle);
-  }
-
-  /** As {@link #run(Configuration, NodeLifecycle)}, with decorated files and connections. */
   public static int run(
       Configuration configuration,
-      UnaryOperator<FileAccess> fileDecorator,
-      UnaryOperator<Network> networkDecorator,
-      NodeLifecycle lifecycle) {
+      NodeLifecycle lifecycle,
+      FileAccess files,
+      Network rpcNetwork,
+      NettyNetwork httpNetwork) {
     ServerProcess process = new ServerProcess(configuration, lifecycle);
     Runtime.getRuntime().addShutdownHook(new Thread(process::stopAndHalt, "faro-stop"));
     try {
-      process.exitCode.complete(process.serveRequests(fileDecorator, networkDecorator));
+      process.exitCode.complete(process.serveRequests(files, rpcNetwork, httpNetwork));
     } catch (ConfigurationException e) {
       LOG.error("Invalid configuration: {}", e.getMessage());
       process.exitCode.complete(NodeLifecycle.EXIT_MISCONFIGURED);
@@ -80,26 +88,18 @@ public final class ServerProcess {
     return process.exitCode.join();
   }
 
-  private int serveRequests(
-      UnaryOperator<FileAccess> fileDecorator, UnaryOperator<Network> networkDecorator)
+  private int serveRequests(FileAccess files, Network rpcNetwork, NettyNetwork httpNetwork)
       throws IOException {
     ServerSettings settings = ServerOptions.toSettings(configuration);
     Supplier<KeyRing> keyRing =
         ReloadingValue.of(configuration.get(ServerOptions.CLUSTER_KEY_FILE), KeyRing::load);
-    Tls tls = Tls.forNode(configuration);
     Platform platform = new SystemPlatform(this::onTaskFailure);
-    NettyNetwork network =
-        new NettyNetwork(Math.min(MAX_IO_THREADS, Runtime.getRuntime().availableProcessors()), tls);
-    FileAccess files =
-        new LocalFileAccess(
-            configuration.get(ServerOptions.DIRECT_IO),
-            ServerOptions.findBufferDirectory(configuration));
     ShuffleServer server =
         ShuffleServer.start(
                 settings,
                 platform,
-                networkDecorator.apply(network),
-                fileDecorator.apply(files),
+                rpcNetwork,
+                files,
                 keyRing,
                 (service, store) -> {
                   VersionCheckHandler.register(service, platform, lifecycle);
@@ -107,7 +107,7 @@ public final class ServerProcess {
                 })
             .join();
     stopSignal.thenRun(() -> server.requestStop(lifecycle.isRestartExpected()));
-    startHttpEndpoint(server, platform, network, keyRing);
+    startHttpEndpoint(server, platform, httpNetwork, keyRing);
     CompletableFuture<Termination> terminated = server.getTerminationFuture();
     CompletableFuture.anyOf(server.getReadyFuture(), terminated).join();
     if (server.getReadyFuture().isDone()) {
@@ -115,7 +115,7 @@ public final class ServerProcess {
     }
     Termination termination = terminated.join();
     // The JVM's exit waits 300 ms for threads in native code, such as I/O threads in epoll_wait.
-    network.close();
+    httpNetwork.close();
     if (!termination.refusal().isEmpty()) {
       return NodeLifecycle.EXIT_REMOVED;
     }

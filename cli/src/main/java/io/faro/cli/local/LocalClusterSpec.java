@@ -116,18 +116,6 @@ public record LocalClusterSpec(
       return this;
     }
 
-    /** Replaces {@code ServerMain} with a class whose main method delegates to it. */
-    public Builder serverMainClass(Class<?> mainClass) {
-      servers.mainClass = mainClass.getName();
-      return this;
-    }
-
-    /** Replaces {@code CoordinatorMain} with a class whose main method delegates to it. */
-    public Builder coordinatorMainClass(Class<?> mainClass) {
-      coordinators.mainClass = mainClass.getName();
-      return this;
-    }
-
     /** Sets the class path of all nodes. The default is this JVM's. */
     public Builder classPath(String classPath) {
       servers.classPath = classPath;
@@ -169,8 +157,8 @@ public record LocalClusterSpec(
     final Map<String, String> options = new LinkedHashMap<>();
     final Map<Integer, Map<String, String>> optionsByIndex = new HashMap<>();
     final List<String> jvmOptions = new ArrayList<>();
+    final String mainClass;
     String classPath = JavaCommand.getClassPath();
-    String mainClass;
     int count;
 
     NodesBuilder(NodeKind kind) {

@@ -2,6 +2,7 @@ package io.faro.testing.faults;
 
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.NodeMains;
 import io.faro.testing.history.Event;
 import io.faro.testing.history.HistoryFile;
 import io.faro.testing.history.HistorySummary;
@@ -61,11 +62,10 @@ public final class FaultsScenario extends Scenario {
   protected void runScenario(Report report) throws Exception {
     try (BenchCluster cluster =
         clusterOptions.openCluster(
+            new NodeMains(FaultyServerMain.class, FaultyCoordinatorMain.class),
             spec ->
                 spec.coordinatorCount(3)
                     .dataDirectoryCount(2)
-                    .serverMainClass(FaultyServerMain.class)
-                    .coordinatorMainClass(FaultyCoordinatorMain.class)
                     // Low enough that the largest jobs split.
                     .serverOption("hot-group-size", "4m")
                     .coordinatorOption(

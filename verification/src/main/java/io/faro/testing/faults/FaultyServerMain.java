@@ -1,8 +1,11 @@
 package io.faro.testing.faults;
 
-import io.faro.cli.node.ServerMain;
+import io.faro.cli.node.NodeRunner;
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.SystemPlatform;
+import io.faro.server.ServerProcess;
+import io.faro.transport.net.NettyNetwork;
 import java.nio.file.Path;
 
 /** Runs the real server, with a network and disks that follow its {@link NodeFaults}. */
@@ -12,14 +15,21 @@ public final class FaultyServerMain {
   public static void main(String[] arguments) {
     Path configurationFile = Path.of(arguments[0]);
     EventLoop loop = new SystemPlatform().newEventLoop("faults");
-    ServerMain.run(
-        arguments,
-        files -> {
-          FaultyFileAccess faultyFiles = new FaultyFileAccess(files);
-          NodeFaults.followFaults(
-              configurationFile, loop, faults -> faultyFiles.setFault(faults.disk()));
-          return faultyFiles;
-        },
-        network -> FaultyNetwork.ofNode(network, configurationFile, loop));
+    System.exit(
+        NodeRunner.runNode(
+            NodeKind.SERVER,
+            arguments,
+            (configuration, lifecycle) -> {
+              FaultyFileAccess files = new FaultyFileAccess(ServerProcess.openFiles(configuration));
+              NodeFaults.followFaults(
+                  configurationFile, loop, faults -> files.setFault(faults.disk()));
+              NettyNetwork network = ServerProcess.openNetwork(configuration);
+              return ServerProcess.run(
+                  configuration,
+                  lifecycle,
+                  files,
+                  FaultyNetwork.ofNode(network, configurationFile, loop),
+                  network);
+            }));
   }
 }

@@ -5,6 +5,7 @@ import io.faro.cli.local.LocalNode;
 import io.faro.testing.faults.ClusterControl.Stop;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.NodeMains;
 import io.faro.testing.history.StopEffect;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.scenario.Report;
@@ -84,7 +85,7 @@ public final class OverloadScenario extends Scenario {
             clientOptions);
     try (BenchCluster cluster =
         clusterOptions.openCluster(
-            spec -> spec.dataDirectoryCount(2).serverMainClass(FaultyServerMain.class))) {
+            NodeMains.ofServer(FaultyServerMain.class), spec -> spec.dataDirectoryCount(2))) {
       LocalCluster nodes = cluster.getLocalCluster();
       ClusterControl control = new ClusterControl(nodes);
       Overload overload = new Overload(cluster);

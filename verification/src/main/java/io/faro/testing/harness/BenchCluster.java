@@ -67,7 +67,7 @@ public final class BenchCluster implements ShuffleService {
 
   /** Starts a cluster in {@code directory}, or in a temporary one if that is null. */
   public static BenchCluster start(
-      @Nullable Path directory, Consumer<LocalClusterSpec.Builder> customizer)
+      @Nullable Path directory, NodeMains mains, Consumer<LocalClusterSpec.Builder> customizer)
       throws IOException, InterruptedException {
     TemporaryDirectory scratchDirectory = new TemporaryDirectory();
     try {
@@ -75,7 +75,7 @@ public final class BenchCluster implements ShuffleService {
           LocalClusterSpec.builder(
               directory == null ? scratchDirectory.getPath().resolve("cluster") : directory);
       customizer.accept(spec);
-      LocalCluster cluster = LocalCluster.start(spec.build());
+      LocalCluster cluster = LocalCluster.start(mains.applyTo(spec.build()));
       LOG.info("{} servers run in {}", cluster.getServers().size(), cluster.getDirectory().path());
       KeyRing keyRing = KeyRing.load(cluster.getDirectory().getClusterKeyFile());
       return new BenchCluster(scratchDirectory, cluster, cluster.getClientProperties(), keyRing);

@@ -132,9 +132,20 @@ public final class ClusterOptions {
    */
   public BenchCluster openCluster(Consumer<LocalClusterSpec.Builder> customizer)
       throws IOException, InterruptedException {
+    return openCluster(
+        getDiskBandwidth() > 0
+            ? NodeMains.ofServer(ThrottledServerMain.class)
+            : NodeMains.PRODUCTION,
+        customizer);
+  }
+
+  /** As {@link #openCluster(Consumer)}, and the nodes of a local cluster run {@code mains}. */
+  public BenchCluster openCluster(NodeMains mains, Consumer<LocalClusterSpec.Builder> customizer)
+      throws IOException, InterruptedException {
     if (coordinators == null) {
       return BenchCluster.start(
           directory,
+          mains,
           ((Consumer<LocalClusterSpec.Builder>) this::configureSpec).andThen(customizer));
     }
     if (clusterKeyFile == null) {
@@ -155,7 +166,6 @@ public final class ClusterOptions {
     }
 
     if (getDiskBandwidth() > 0) {
-      spec.serverMainClass(ThrottledServerMain.class);
       spec.serverJvmOptions(ThrottledServerMain.createJvmOption(getDiskBandwidth()));
     }
     spec.serverJvmOptions(serverJvmOptions.toArray(String[]::new));

@@ -1,8 +1,11 @@
 package io.faro.testing.harness;
 
-import io.faro.cli.node.ServerMain;
+import io.faro.cli.node.NodeRunner;
+import io.faro.cli.supervisor.NodeKind;
 import io.faro.core.config.Values;
-import java.util.function.UnaryOperator;
+import io.faro.server.ServerProcess;
+import io.faro.storage.file.FileAccess;
+import io.faro.transport.net.NettyNetwork;
 
 /**
  * The production server on a throttled disk. The system property {@code faro.disk-bandwidth} gives
@@ -16,10 +19,20 @@ public final class ThrottledServerMain {
   /** Takes the configuration file as its only argument. */
   public static void main(String[] arguments) {
     long bytesPerSecond = Values.parseSize(System.getProperty(BANDWIDTH_PROPERTY, "5m"));
-    ServerMain.run(
-        arguments,
-        files -> new ThrottledFileAccess(files, bytesPerSecond),
-        UnaryOperator.identity());
+    System.exit(
+        NodeRunner.runNode(
+            NodeKind.SERVER,
+            arguments,
+            (configuration, lifecycle) -> {
+              FileAccess files = ServerProcess.openFiles(configuration);
+              NettyNetwork network = ServerProcess.openNetwork(configuration);
+              return ServerProcess.run(
+                  configuration,
+                  lifecycle,
+                  new ThrottledFileAccess(files, bytesPerSecond),
+                  network,
+                  network);
+            }));
   }
 
   static String createJvmOption(long bytesPerSecond) {

@@ -9,6 +9,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.output.StatusText;
+import io.faro.testing.harness.NodeMains;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ApplicationRequest;
@@ -35,10 +36,8 @@ class FullDisksIT {
   void everyViewNamesFullDisksUntilSpaceIsFree() throws Exception {
     try (LocalCluster cluster =
             LocalCluster.start(
-                LocalClusterSpec.builder(directory)
-                    .serverCount(2)
-                    .serverMainClass(FaultyServerMain.class)
-                    .build());
+                NodeMains.ofServer(FaultyServerMain.class)
+                    .applyTo(LocalClusterSpec.builder(directory).serverCount(2).build()));
         AdminClient driver = AdminOptions.createClient(cluster.getClientProperties(), TIMEOUT)) {
       AdminClient admin = cluster.getAdminClient();
       ClusterControl control = new ClusterControl(cluster);
