@@ -11,6 +11,7 @@ import io.faro.cli.local.LocalNode;
 import io.faro.cli.support.Clusters;
 import io.faro.cli.support.TestApplication;
 import io.faro.client.FaroException;
+import io.faro.testing.support.Processes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -54,7 +55,8 @@ class AdministrationIT {
           .assertFailure(4, "[server-1] to restart");
 
       // A drained server has nothing to lose.
-      server.killAndHold();
+      server.hold();
+      server.findProcess().ifPresent(Processes::kill);
       server.release();
       runAdmin(cluster, "maintenance release server-1 --after-restart").assertSuccess();
 
@@ -93,13 +95,14 @@ class AdministrationIT {
     assertThat(cluster.getNode("server-1").getStartCount()).as("start count").isEqualTo(1);
 
     // Only the added server remains, so the decommissions must have copied every block to it.
-    cluster.getNode("server-3").killAndHold();
+    cluster.getNode("server-3").hold();
+    cluster.getNode("server-3").findProcess().ifPresent(Processes::kill);
     application.verifyShuffle(unread);
   }
 
   @Test
   void keepsDataWhileEveryDiskIsReplaced() throws Exception {
-    cluster.getServers().forEach(LocalNode::terminate);
+    cluster.getServers().forEach(node -> node.findProcess().ifPresent(Processes::terminate));
     cluster.awaitServing();
     try (TestApplication.Load unused = application.startLoad()) {
       for (LocalNode server : cluster.getServers()) {
@@ -122,7 +125,7 @@ class AdministrationIT {
     runAdmin(cluster, "disk drain server-9 /none").assertFailure(1, "server-9");
     for (LocalNode server : cluster.getServers()) {
       server.hold();
-      server.terminate();
+      server.findProcess().ifPresent(Processes::terminate);
       Path nodeDirectory = server.getConfigurationFile().getParent();
       Files.move(nodeDirectory.resolve("data-1"), nodeDirectory.resolve("unmounted"));
     }

@@ -14,6 +14,7 @@ import io.faro.cli.support.CommandResult;
 import io.faro.cli.support.ExhaustedClientMain;
 import io.faro.cli.support.Programs;
 import io.faro.cli.support.TestApplication;
+import io.faro.testing.support.Processes;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.KeyRing;
@@ -105,8 +106,9 @@ class FileDescriptorExhaustionIT {
       assertThat(servers).extracting(LocalNode::getStartCount).containsOnly(1);
 
       // Only the disk that had failed can serve this read.
-      servers.get(1).killAndHold();
-      servers.get(0).terminate();
+      servers.get(1).hold();
+      servers.get(1).findProcess().ifPresent(Processes::kill);
+      servers.get(0).findProcess().ifPresent(Processes::terminate);
       writer.verifyShuffle(shuffle);
     }
   }
@@ -131,11 +133,11 @@ class FileDescriptorExhaustionIT {
       LocalNode leader = cluster.getLeader();
 
       exhaustDescriptors(coordinators);
-      leader.sendSignal("STOP");
+      Processes.sendSignal(leader.findProcess().orElseThrow(), "STOP");
       for (LocalNode follower : coordinators.stream().filter(node -> node != leader).toList()) {
         awaitLogMessage(follower, "raft-meta.*" + CAUSE);
       }
-      leader.sendSignal("CONT");
+      Processes.sendSignal(leader.findProcess().orElseThrow(), "CONT");
       // The old leader steps down, and its own election fails.
       awaitLogMessage(leader, "raft-meta.*" + CAUSE);
       restoreDescriptors(coordinators);

@@ -17,6 +17,7 @@ import io.faro.cli.support.Http;
 import io.faro.cli.support.Programs;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Address;
+import io.faro.testing.support.Processes;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -107,7 +108,8 @@ class MonitoringIT {
         for (String query : JSON.readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr")) {
           awaitSeries(address, query.replace("$__rate_interval", "1m"));
         }
-        server.killAndHold();
+        server.hold();
+        server.findProcess().ifPresent(Processes::kill);
         awaitSeries(address, "ALERTS{alertname='FaroServerDead'}");
       } finally {
         prometheus.destroyForcibly().waitFor();

@@ -10,6 +10,7 @@ import io.faro.cli.support.Builds;
 import io.faro.cli.support.Clusters;
 import io.faro.cli.support.Programs;
 import io.faro.cli.support.TestApplication;
+import io.faro.testing.support.Processes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -81,11 +82,11 @@ class StatusPageIT {
     }
 
     LocalNode coordinator = cluster.getCoordinators().get(0);
-    coordinator.sendSignal("STOP");
+    Processes.sendSignal(coordinator.findProcess().orElseThrow(), "STOP");
     try {
       waitForText("Stale: the coordinator does not answer. Retrying. Updated at");
     } finally {
-      coordinator.sendSignal("CONT");
+      Processes.sendSignal(coordinator.findProcess().orElseThrow(), "CONT");
     }
     waitUntilCurrent("Healthy");
 
@@ -101,7 +102,8 @@ class StatusPageIT {
   @Test
   void recoversFromA503InARefreshAndInAPageLoad() {
     List<LocalNode> majority = cluster.getCoordinators().subList(1, 3);
-    majority.forEach(LocalNode::killAndHold);
+    majority.forEach(LocalNode::hold);
+    majority.forEach(node -> node.findProcess().ifPresent(Processes::kill));
     waitForText("Stale: HTTP 503");
     browser.navigate().refresh();
     waitForText("Status unavailable");

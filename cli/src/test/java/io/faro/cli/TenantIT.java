@@ -10,6 +10,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.support.Clusters;
 import io.faro.cli.support.TestApplication;
+import io.faro.testing.support.Processes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.LongPredicate;
@@ -61,7 +62,8 @@ class TenantIT {
       }
       waitForStoredBytes(cluster, storedBytes -> storedBytes > 11 << 20);
 
-      cluster.getNode("server-2").killAndHold();
+      cluster.getNode("server-2").hold();
+      cluster.getNode("server-2").findProcess().ifPresent(Processes::kill);
       await().atMost(TIMEOUT).until(() -> runAdmin(cluster, "status").output().contains("dead: 1"));
       // The two other servers now each hold every block.
       await()
@@ -90,11 +92,11 @@ class TenantIT {
         TestApplication application = new TestApplication(cluster.getClientProperties(), "job")) {
       application.writeShuffle();
       LocalNode server = cluster.getNode("server-2");
-      server.sendSignal("STOP");
+      Processes.sendSignal(server.findProcess().orElseThrow(), "STOP");
       try {
         application.writeShuffle();
       } finally {
-        server.sendSignal("CONT");
+        Processes.sendSignal(server.findProcess().orElseThrow(), "CONT");
       }
 
       await()

@@ -11,6 +11,7 @@ import io.faro.cli.support.Builds;
 import io.faro.cli.support.Clusters;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Version;
+import io.faro.testing.support.Processes;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ServerStatus;
 import java.nio.file.Files;
@@ -129,7 +130,7 @@ class UpgradeIT {
       String validConfiguration = Files.readString(server.getConfigurationFile());
       int startCount = server.getStartCount();
       server.setOption("bufer-size", "64m");
-      server.kill();
+      server.findProcess().ifPresent(Processes::kill);
       await().atMost(Duration.ofMinutes(1)).until(() -> server.getStartCount() > startCount + 3);
       Files.writeString(server.getConfigurationFile(), validConfiguration);
       await().atMost(Duration.ofMinutes(1)).until(server::isReady);
@@ -153,7 +154,7 @@ class UpgradeIT {
       Files.writeString(state.resolve("stable-version"), NEW);
       Files.delete(state.resolve("trial-version"));
       Files.delete(library.resolve("faro-storage.jar"));
-      canary.kill();
+      canary.findProcess().ifPresent(Processes::kill);
       await().until(() -> canary.getStartCount() > 3);
 
       runAdmin(cluster, "upgrade rollback --wait").assertSuccess();

@@ -8,6 +8,7 @@ import static io.faro.jobs.Fallbacks.waitUntil;
 import static io.faro.jobs.Fallbacks.waitUntilShuffleFallsBack;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.testing.harness.Nodes;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
@@ -68,8 +69,8 @@ class AbsentClusterIT {
       cluster.startNodes();
       startGate.open();
       crashGate.awaitArrivals(1, job);
-      cluster.getServers().forEach(LocalNode::killAndHold);
-      cluster.getCoordinators().forEach(LocalNode::killAndHold);
+      cluster.getServers().forEach(Nodes::killAndHold);
+      cluster.getCoordinators().forEach(Nodes::killAndHold);
       crashGate.open();
       job.join();
     }

@@ -5,6 +5,7 @@ import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.TemporaryDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +63,7 @@ final class SparkEnvironment implements AutoCloseable {
 
   /** Sends SIGKILL to a server, which stays down until {@link #restartServers}. */
   void killServer(int index) {
-    cluster.getServers().get(index).killAndHold();
+    Nodes.killAndHold(cluster.getServers().get(index));
   }
 
   void restartServers() throws IOException, InterruptedException {
@@ -73,8 +74,8 @@ final class SparkEnvironment implements AutoCloseable {
   /** Kills every server and restarts it with empty disks. */
   void eraseServers() throws IOException, InterruptedException {
     for (LocalNode server : cluster.getServers()) {
-      server.killAndHold();
-      server.eraseDataDirectories();
+      Nodes.killAndHold(server);
+      Nodes.eraseDataDirectories(server);
     }
     restartServers();
   }

@@ -5,6 +5,7 @@ import io.faro.core.Hashing;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.BlockInspector;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.ProcessMemory;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobSpec;
@@ -72,7 +73,7 @@ public final class LargeBufferScenario extends Scenario {
       server.hold();
       double dirtyGigabytes = cluster.getLoad(server).getDirtyBytes() / 1e9;
       startNanos = System.nanoTime();
-      server.terminate();
+      Nodes.terminate(server);
       double stopSeconds = (System.nanoTime() - startNanos) / 1e9;
       report.put("dirty_gb", dirtyGigabytes);
       report.put("stop_s", stopSeconds);
@@ -82,10 +83,10 @@ public final class LargeBufferScenario extends Scenario {
           RecoveryScenario.measureRestart(server, stopped -> {}, inspector, jobs.get(0)));
 
       servers.get(1).hold();
-      servers.get(1).terminate();
+      Nodes.terminate(servers.get(1));
       report.put(
           "crash_recovery_s",
-          RecoveryScenario.measureRestart(server, LocalNode::kill, inspector, jobs.get(0)));
+          RecoveryScenario.measureRestart(server, Nodes::kill, inspector, jobs.get(0)));
       startNanos = System.nanoTime();
       report.addJobs(jobs.stream().map(job -> job.measureRead().join()).toList());
       report.put("read_s", (System.nanoTime() - startNanos) / 1e9);

@@ -6,6 +6,7 @@ import io.faro.core.Durability;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.BlockInspector;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobSpec;
@@ -66,11 +67,11 @@ public final class RecoveryScenario extends Scenario {
       job.writeMaps().join();
 
       report
-          .put("crash_recovery_s", measureRestart(server, LocalNode::kill, inspector, job))
+          .put("crash_recovery_s", measureRestart(server, Nodes::kill, inspector, job))
           .expectAtMost(3);
       report.addJobs(List.of(job.measureRead().join()));
       report
-          .put("planned_recovery_s", measureRestart(server, LocalNode::terminate, inspector, job))
+          .put("planned_recovery_s", measureRestart(server, Nodes::terminate, inspector, job))
           .expectAtMost(1.5);
       report.addJobs(List.of(job.measureRead().join()));
       AtomicLong blockCount = new AtomicLong();

@@ -3,6 +3,7 @@ package io.faro.testing.bench;
 import io.faro.cli.local.LocalNode;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobSpec;
@@ -59,7 +60,7 @@ public final class RepairScenario extends Scenario {
       long startPushedBytes = sumPushedBytes(cluster, survivors);
 
       long killNanos = System.nanoTime();
-      servers.get(0).killAndHold();
+      Nodes.killAndHold(servers.get(0));
       Polling.waitUntil("the start of the repair", TIMEOUT, () -> isRepairing(cluster));
       long startNanos = System.nanoTime();
       double seconds = (awaitRepairEnd(cluster) - startNanos) / 1e9;
@@ -69,7 +70,7 @@ public final class RepairScenario extends Scenario {
       report.put("copied_gb", gigabytes);
       report.put("repair_gb_per_s", gigabytes / seconds);
 
-      servers.get(1).killAndHold();
+      Nodes.killAndHold(servers.get(1));
       report.addJobs(List.of(job.measureRead().join()));
     }
   }

@@ -5,12 +5,11 @@ import static java.util.Objects.requireNonNull;
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.supervisor.Supervisor;
 import io.faro.core.Address;
-import io.faro.core.LocalFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** A supervised server or coordinator of a {@link LocalCluster}. Thread-safe. */
@@ -57,9 +56,14 @@ public final class LocalNode {
     PropertiesFiles.write(getConfigurationFile(), options);
   }
 
+  /** Returns the node's process, or nothing while it is down. */
+  public Optional<Process> findProcess() {
+    return supervisor.findProcess();
+  }
+
   /** Returns the pid of the node's process, or nothing while it is down. */
   public OptionalLong getPid() {
-    return supervisor.findProcess().stream().mapToLong(Process::pid).findFirst();
+    return findProcess().stream().mapToLong(Process::pid).findFirst();
   }
 
   /** Returns the number of processes started so far. */
@@ -80,52 +84,6 @@ public final class LocalNode {
   /** Ends {@link #hold}. If the node is down, it starts without the rest of its restart delay. */
   public void release() {
     supervisor.release();
-  }
-
-  /** Sends SIGKILL to the current process, if there is one, and waits for its exit. */
-  public void kill() {
-    supervisor.findProcess().ifPresent(process -> process.destroyForcibly().onExit().join());
-  }
-
-  /** Sends SIGKILL, and keeps the node down until {@link #release}. */
-  public void killAndHold() {
-    hold();
-    kill();
-  }
-
-  /** Empties the data directories of a node that is down. */
-  public void eraseDataDirectories() throws IOException {
-    for (Path dataDirectory : getDataDirectories()) {
-      LocalFiles.deleteRecursively(dataDirectory);
-      Files.createDirectory(dataDirectory);
-    }
-  }
-
-  /** Sends SIGTERM to the current process, if there is one, and waits for its planned stop. */
-  public void terminate() {
-    supervisor
-        .findProcess()
-        .ifPresent(
-            process -> {
-              process.destroy();
-              process.onExit().join();
-            });
-  }
-
-  /**
-   * Sends a signal such as {@code STOP}, {@code CONT} or {@code TERM}, and does not wait for its
-   * effect. Returns false if the node is down.
-   */
-  public boolean sendSignal(String signalName) throws IOException, InterruptedException {
-    OptionalLong pid = getPid();
-    if (pid.isEmpty()) {
-      return false;
-    }
-    String pidText = Long.toString(pid.getAsLong());
-    return new ProcessBuilder("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, pidText)
-            .start()
-            .waitFor()
-        == 0;
   }
 
   Supervisor getSupervisor() {

@@ -2,6 +2,7 @@ package io.faro.testing.faults;
 
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.harness.ServerHealth;
 import io.faro.transport.proto.ClusterStatus;
@@ -48,8 +49,8 @@ final class ClusterControl {
     for (LocalNode node : nodes) {
       node.hold();
       switch (stop) {
-        case PLANNED -> node.sendSignal("TERM");
-        case KILL -> node.sendSignal("KILL");
+        case PLANNED -> Nodes.sendSignal(node, "TERM");
+        case KILL -> Nodes.sendSignal(node, "KILL");
         case POWER_LOSS -> setFault(node, new DiskFault(DiskFault.Type.POWER_LOSS, List.of()));
       }
     }

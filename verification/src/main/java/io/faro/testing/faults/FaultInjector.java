@@ -4,6 +4,7 @@ import io.faro.cli.admin.AdminClient;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.testing.faults.ClusterControl.Stop;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.history.Event;
 import io.faro.transport.AdminMethods;
@@ -147,7 +148,7 @@ final class FaultInjector {
     BufferFiles buffer = BufferFiles.of(server);
     if (random.nextBoolean()) {
       server.hold();
-      server.sendSignal("TERM");
+      Nodes.sendSignal(server, "TERM");
       sleepUpTo(100);
     } else {
       control.stopNodes(List.of(server), Stop.PLANNED);
@@ -170,9 +171,9 @@ final class FaultInjector {
   }
 
   private void pauseNode(LocalNode node) throws Exception {
-    node.sendSignal("STOP");
+    Nodes.sendSignal(node, "STOP");
     sleepUpTo(maxFaultMillis);
-    node.sendSignal("CONT");
+    Nodes.sendSignal(node, "CONT");
   }
 
   private void partitionNode(LocalNode node, NetworkFault.Type type, List<LocalNode> peers)
@@ -227,7 +228,7 @@ final class FaultInjector {
   private void eraseServers(List<LocalNode> servers) throws Exception {
     stopForDamage(servers, drawStop());
     for (LocalNode server : servers) {
-      server.eraseDataDirectories();
+      Nodes.eraseDataDirectories(server);
     }
     sleepUpTo(maxFaultMillis);
     servers.forEach(LocalNode::release);
@@ -258,7 +259,7 @@ final class FaultInjector {
 
   private void eraseTwoServers(LocalNode first) throws Exception {
     stopForDamage(List.of(first), Stop.KILL);
-    first.eraseDataDirectories();
+    Nodes.eraseDataDirectories(first);
     control.waitUntilRepairedWithout(first);
     eraseServers(List.of(drawOtherElement(cluster.getServers(), first)));
     first.release();
@@ -327,7 +328,7 @@ final class FaultInjector {
     if (rollBack) {
       DataFiles.restoreBackup(follower);
     } else {
-      follower.eraseDataDirectories();
+      Nodes.eraseDataDirectories(follower);
     }
     follower.release();
     sleepUpTo(maxFaultMillis / 2);
@@ -338,7 +339,7 @@ final class FaultInjector {
     startUpgrade();
     for (LocalNode node : crashingNodes) {
       sleepUpTo(maxFaultMillis / 4);
-      node.kill();
+      Nodes.kill(node);
     }
     awaitUpgrade(!crashingNodes.isEmpty());
   }

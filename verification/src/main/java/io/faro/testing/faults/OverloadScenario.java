@@ -6,6 +6,7 @@ import io.faro.testing.faults.ClusterControl.Stop;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
 import io.faro.testing.harness.NodeMains;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.history.StopEffect;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.scenario.Report;
@@ -143,7 +144,7 @@ public final class OverloadScenario extends Scenario {
 
   private static void sendSignal(List<LocalNode> servers, String signalName) throws Exception {
     for (LocalNode server : servers) {
-      server.sendSignal(signalName);
+      Nodes.sendSignal(server, signalName);
     }
   }
 }

@@ -67,6 +67,12 @@ public final class BenchCluster implements ShuffleService {
 
   /** Starts a cluster in {@code directory}, or in a temporary one if that is null. */
   public static BenchCluster start(
+      @Nullable Path directory, Consumer<LocalClusterSpec.Builder> customizer)
+      throws IOException, InterruptedException {
+    return start(directory, NodeMains.PRODUCTION, customizer);
+  }
+
+  static BenchCluster start(
       @Nullable Path directory, NodeMains mains, Consumer<LocalClusterSpec.Builder> customizer)
       throws IOException, InterruptedException {
     TemporaryDirectory scratchDirectory = new TemporaryDirectory();
@@ -182,7 +188,7 @@ public final class BenchCluster implements ShuffleService {
     Parallel.mapAll(
         servers,
         server -> {
-          server.terminate();
+          Nodes.terminate(server);
           return server;
         });
   }

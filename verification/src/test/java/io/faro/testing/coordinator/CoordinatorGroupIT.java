@@ -14,6 +14,7 @@ import io.faro.coordinator.CoordinatorProcess;
 import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.LocalFiles;
 import io.faro.core.config.Configuration;
+import io.faro.testing.harness.Nodes;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ApplicationStatus;
@@ -80,20 +81,20 @@ class CoordinatorGroupIT {
 
   @Test
   void stateSurvivesLossOfTheLeaderAndRestartOfAll() throws Exception {
-    leader.killAndHold();
+    Nodes.killAndHold(leader);
     registerApplications();
     // The remaining follower has watched this one, so the two form a quorum without the third.
-    firstFollower.kill();
+    Nodes.kill(firstFollower);
     registerApplications();
     leader.release();
     waitForGroup(3);
 
-    leader.sendSignal("STOP");
+    Nodes.sendSignal(leader, "STOP");
     registerApplications();
-    leader.sendSignal("CONT");
+    Nodes.sendSignal(leader, "CONT");
     waitForGroup(3);
 
-    cluster.getCoordinators().forEach(LocalNode::killAndHold);
+    cluster.getCoordinators().forEach(Nodes::killAndHold);
     cluster.getCoordinators().forEach(LocalNode::release);
     waitForGroup(3);
     assertNoApplicationIsLost();
@@ -104,9 +105,9 @@ class CoordinatorGroupIT {
     List<String> originalPeerIds = listPeerIds();
     // A planned stop writes a snapshot.
     cluster.getCoordinators().forEach(LocalNode::hold);
-    cluster.getCoordinators().forEach(LocalNode::terminate);
+    cluster.getCoordinators().forEach(Nodes::terminate);
     for (LocalNode node : cluster.getCoordinators()) {
-      node.killAndHold();
+      Nodes.killAndHold(node);
       LocalFiles.deleteRecursively(getDataDirectory(node));
       cluster.getCoordinators().forEach(LocalNode::release);
       waitForGroup(3);
@@ -121,15 +122,15 @@ class CoordinatorGroupIT {
     LocalNode restored = firstFollower;
     LocalNode lagging = secondFollower;
     Path backup = directory.resolve("backup");
-    restored.killAndHold();
+    Nodes.killAndHold(restored);
     copyDirectory(getDataDirectory(restored), backup);
     restored.release();
     waitForGroup(3);
-    lagging.killAndHold();
+    Nodes.killAndHold(lagging);
     registerApplications();
 
     // Only the leader now has the last applications, and the other two would be a majority.
-    leader.killAndHold();
+    Nodes.killAndHold(leader);
     restoreDisk(restored, backup);
     lagging.release();
     for (LocalNode node : List.of(restored, lagging)) {
@@ -153,9 +154,9 @@ class CoordinatorGroupIT {
   void quorumLossNeedsRecoveryWhichRepeatsNoId() throws Exception {
     LocalNode survivor = firstFollower;
     // Stopping the other follower first ensures that the survivor has acknowledged everything.
-    secondFollower.killAndHold();
+    Nodes.killAndHold(secondFollower);
     registerApplications();
-    survivor.killAndHold();
+    Nodes.killAndHold(survivor);
     Path backup = directory.resolve("backup");
     copyDirectory(getDataDirectory(survivor), backup);
     survivor.release();
@@ -163,7 +164,7 @@ class CoordinatorGroupIT {
     long lostId = registerApplication();
 
     for (LocalNode node : List.of(leader, secondFollower)) {
-      node.killAndHold();
+      Nodes.killAndHold(node);
       LocalFiles.deleteRecursively(getDataDirectory(node));
     }
     restoreDisk(survivor, backup);
@@ -173,7 +174,7 @@ class CoordinatorGroupIT {
     waitForRefusal(survivor, "knows no leader");
     assertNoLeaderIsElected();
 
-    survivor.killAndHold();
+    Nodes.killAndHold(survivor);
     CoordinatorProcess.recover(
         Configuration.parse(
             PropertiesFiles.read(survivor.getConfigurationFile()), CoordinatorOptions.ALL));
@@ -197,7 +198,7 @@ class CoordinatorGroupIT {
     await().atMost(TIMEOUT).until(() -> removed.getPid().isEmpty());
 
     transferLeadership(added);
-    firstFollower.killAndHold();
+    Nodes.killAndHold(firstFollower);
     registerApplications();
     assertNoApplicationIsLost();
     assertThat(removed.getStartCount()).isEqualTo(1);
@@ -308,7 +309,7 @@ class CoordinatorGroupIT {
   }
 
   private static void restoreDisk(LocalNode node, Path backup) throws IOException {
-    node.killAndHold();
+    Nodes.killAndHold(node);
     LocalFiles.deleteRecursively(getDataDirectory(node));
     copyDirectory(backup, getDataDirectory(node));
     node.release();

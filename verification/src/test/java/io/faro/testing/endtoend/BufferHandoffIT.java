@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.faro.cli.local.LocalNode;
 import io.faro.core.Durability;
 import io.faro.testing.faults.BufferFiles;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobSpec;
 import io.faro.testing.load.ShuffleJob;
@@ -53,7 +54,7 @@ class BufferHandoffIT extends EndToEndTestBase {
       releaseServers();
       assertCorrect(secondSpec, secondJob.readPartitions());
 
-      server.killAndHold();
+      Nodes.killAndHold(server);
       await().atMost(TIMEOUT).until(() -> buffer.list().isEmpty());
       releaseServers();
       engine.registerJob(createJob(3, 1_000_000)).writeMaps().join();

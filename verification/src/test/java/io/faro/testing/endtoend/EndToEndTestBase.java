@@ -7,7 +7,6 @@ import io.faro.cli.local.LocalNode;
 import io.faro.client.ClientOptions;
 import io.faro.core.Durability;
 import io.faro.testing.harness.BenchCluster;
-import io.faro.testing.harness.NodeMains;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobData;
 import io.faro.testing.load.JobOutcome;
@@ -45,7 +44,7 @@ abstract class EndToEndTestBase {
                 .dataDirectoryCount(2)
                 .serverOption("buffer-size", "256m")
                 .serverJvmOptions("-Xmx96m", "-XX:MaxDirectMemorySize=512m");
-    cluster = BenchCluster.start(directory, NodeMains.PRODUCTION, customizer);
+    cluster = BenchCluster.start(directory, customizer);
   }
 
   @BeforeEach

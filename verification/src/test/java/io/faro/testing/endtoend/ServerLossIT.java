@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 import io.faro.cli.local.LocalNode;
 import io.faro.client.DataLossException;
 import io.faro.core.Durability;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobOutcome;
 import io.faro.testing.load.JobSpec;
@@ -33,7 +34,7 @@ class ServerLossIT extends EndToEndTestBase {
           .until(
               () -> engine.getRecorder().getServerIds(runningJob.getHandle().getKey()).size() >= 2);
 
-      getServers().get(0).killAndHold();
+      Nodes.killAndHold(getServers().get(0));
 
       assertCorrect(unreadSpec, unreadJob.readPartitions());
       assertCorrect(runningSpec, run);
@@ -80,8 +81,8 @@ class ServerLossIT extends EndToEndTestBase {
 
   private void eraseServers(List<LocalNode> servers) throws IOException, InterruptedException {
     for (LocalNode server : servers) {
-      server.killAndHold();
-      server.eraseDataDirectories();
+      Nodes.killAndHold(server);
+      Nodes.eraseDataDirectories(server);
     }
     releaseServers();
   }

@@ -5,6 +5,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.ClusterOptions;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.scenario.Percentiles;
 import io.faro.testing.scenario.Report;
@@ -169,7 +170,7 @@ public final class ControlPlaneScenario extends Scenario {
               .orElseThrow();
       leader.hold();
       long killNanos = System.nanoTime();
-      leader.kill();
+      Nodes.kill(leader);
       long exitNanos = System.nanoTime();
       runArrivals(
           startsPerSecond, () -> System.nanoTime() - killNanos > TIME_AFTER_FAILOVER.toNanos());
