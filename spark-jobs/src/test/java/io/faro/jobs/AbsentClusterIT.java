@@ -8,10 +8,9 @@ import static io.faro.jobs.Fallbacks.waitUntil;
 import static io.faro.jobs.Fallbacks.waitUntilShuffleFallsBack;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.faro.testing.harness.Nodes;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
-import io.faro.cli.local.LocalNode;
+import io.faro.testing.harness.Nodes;
 import java.nio.file.Files;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

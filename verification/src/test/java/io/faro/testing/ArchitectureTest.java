@@ -19,7 +19,7 @@ class ArchitectureTest {
       List.of("core", "transport", "storage", "server", "coordinator", "client", "cli");
 
   private static final String COMPOSITION_ROOTS =
-      ".*\\.(cli\\.Main|FaroClient|client\\.Session|LocalBlockStore)(\\$.*)?";
+      ".*\\.(cli\\.Main|FaroClient|ApplicationSession|LocalBlockStore)(\\$.*)?";
 
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
