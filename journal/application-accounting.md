@@ -27,6 +27,11 @@ Dropping the dead server's usage was not enough: nothing deletes the surplus cop
 rose by a quarter, only later. What a server holds at its return now does not count. That discount is not replicated, and
 it falls only when the server reports fewer bytes, so it can be too generous by one server's share.
 
+## Wait reports
+
+Clients reported their waits every 5 s and not at their end, so a short job's summary could miss the wait that mattered.
+They now report every second, and only if they have waited. The last second can still be missing.
+
 ## Reads with one copy
 
 Waves were spaced by twice their duration, which assumes that a read ends in that time. A slower one met two 90 s restarts

@@ -11,6 +11,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.testing.faults.FaultyServerMain;
 import io.faro.testing.faults.FullDisks;
+import io.faro.testing.harness.NodeMains;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.ListApplicationsRequest;
 import java.io.IOException;
@@ -58,12 +59,13 @@ class LongLivedApplicationIT {
   static void startCluster(SparkEnvironment environment) throws Exception {
     cluster =
         LocalCluster.start(
-            LocalClusterSpec.builder(environment.createDirectory())
-                .serverCount(2)
-                .serverMainClass(FaultyServerMain.class)
-                .coordinatorOption("application-quota", "32m")
-                .coordinatorOption("lease-timeout", "5s")
-                .build());
+            NodeMains.ofServer(FaultyServerMain.class)
+                .applyTo(
+                    LocalClusterSpec.builder(environment.createDirectory())
+                        .serverCount(2)
+                        .coordinatorOption("application-quota", "32m")
+                        .coordinatorOption("lease-timeout", "5s")
+                        .build()));
   }
 
   @AfterAll
