@@ -192,7 +192,7 @@ public final class ShuffleServer implements AutoCloseable {
 
   private void runChecks() {
     state.handlers.pushes.expireCredits();
-    state.handlers.reads.getBudget().expireWaiters();
+    state.handlers.reads.removeAbandonedReads();
     if (state.updatePhase()) {
       sendHeartbeat();
     }

@@ -1,2 +1,2 @@
-/** Flow control and detection of hot groups. */
+/** Detection of hot groups. */
 package io.faro.server.flow;

@@ -9,10 +9,9 @@ import io.faro.core.block.BlockIndex;
 import io.faro.core.block.BlockRanges;
 import io.faro.core.block.RangeFilter;
 import io.faro.core.runtime.Platform;
-import io.faro.server.flow.MemoryBudget;
 import io.faro.server.metrics.Counters;
 import io.faro.server.read.RangeReader.Summary;
-import io.faro.server.read.ReadQueue.Demand;
+import io.faro.server.read.ReadAdmission.Demand;
 import io.faro.server.request.ApplicationTable;
 import io.faro.server.request.Failures;
 import io.faro.server.request.PhaseState;
@@ -48,7 +47,7 @@ public final class ReadService {
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
-  private final ReadQueue queue;
+  private final ReadAdmission admission;
   private final Executor indexExecutor;
   private final RangeReader rangeReader;
   private final ReadProgress progress;
@@ -63,7 +62,7 @@ public final class ReadService {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
-    this.queue = new ReadQueue(platform, counters, readBufferBytes);
+    this.admission = new ReadAdmission(counters, readBufferBytes);
     this.indexExecutor = platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT);
     this.rangeReader = new RangeReader(store, indexExecutor);
     this.progress = new ReadProgress(platform);
@@ -108,7 +107,7 @@ public final class ReadService {
     long diskBytes = request.getExpectsCached() ? 0 : request.getMaxBytes();
     endCall(
         call,
-        queue.runAndRespond(
+        admission.runAndRespond(
             call,
             newDemand(call, shuffle, request.getMaxBytes(), diskBytes, 0),
             () -> rangeReader.fetch(query, control, filter).thenApply(ReadService::toFetchReply)));
@@ -150,13 +149,22 @@ public final class ReadService {
     }
   }
 
-  public MemoryBudget getBudget() {
-    return queue.getBudget();
+  /** Fails the reads that wait for memory although their caller has stopped waiting. */
+  public void removeAbandonedReads() {
+    admission.removeAbandonedWaiters();
+  }
+
+  public int getWaitingReadCount() {
+    return admission.getWaiterCount();
+  }
+
+  public long getReservedBytes() {
+    return admission.getReservedBytes();
   }
 
   private CompletableFuture<Void> locateInMemory(
       Call<LocateRequest, LocateResponse> call, LocateQuery query, ReadControl control) {
-    return queue.runAndRespond(
+    return admission.runAndRespond(
         call,
         newDemand(call, query.shuffle(), query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES, 0, 0),
         () ->
@@ -173,8 +181,8 @@ public final class ReadService {
     LocateQuery indexQuery =
         new LocateQuery(
             query.shuffle(), query.partitionRanges(), query.attempts(), 0, query.cursor());
-    int indexBytes = ReadQueue.SMALL_READ_BYTES;
-    return queue
+    int indexBytes = ReadAdmission.SMALL_READ_BYTES;
+    return admission
         .runStep(
             newDemand(call, query.shuffle(), indexBytes, indexBytes, 0),
             () -> summarize(call, indexQuery, control))
@@ -204,13 +212,13 @@ public final class ReadService {
     Reply<LocateResponse> rangesReply =
         toReply(summary.pages(), summary.ranges(), Unpooled.EMPTY_BUFFER);
     if (byteCount == 0 || byteCount > query.maxInlineBytes()) {
-      return queue.runAndRespond(
+      return admission.runAndRespond(
           call,
           newDemand(call, query.shuffle(), 0, 0, rangeBytes),
           () -> CompletableFuture.completedFuture(rangesReply));
     }
     int heapBytes = rangeBytes + entries.size() * BlockIndex.ENTRY_BYTES;
-    return queue.runAndRespond(
+    return admission.runAndRespond(
         call,
         newDemand(call, query.shuffle(), byteCount, byteCount, heapBytes),
         () ->
@@ -242,7 +250,7 @@ public final class ReadService {
             () -> !call.isCancelled() && pendingRead.isAwaited());
     endCall(
         call,
-        queue
+        admission
             .runAndRespond(call, demand, read)
             .whenComplete((ignored, failure) -> progress.removeRead(pendingRead)));
   }
@@ -280,7 +288,7 @@ public final class ReadService {
     return new Reply<>(
         newResponse(pages)
             .setBlockRanges(UnsafeByteOperations.unsafeWrap(ranges.encode()))
-            .setQueuedDiskBytes(queue.getQueuedDiskBytes())
+            .setQueuedDiskBytes(admission.getQueuedDiskBytes())
             .build(),
         blocks);
   }

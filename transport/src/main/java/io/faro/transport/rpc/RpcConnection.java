@@ -317,6 +317,7 @@ public final class RpcConnection {
       for (int requestId : expiredIds) {
         PendingCall<?> call = pendingCalls.remove(requestId);
         if (call != null) {
+          connection.send(Frame.newCancel(requestId));
           String problem = call.method.name() + " took over " + call.timeout.toMillis() + " ms";
           call.result.completeExceptionally(
               new RpcException(ErrorCode.ERROR_CODE_TIMEOUT, describeProblem(problem)));

@@ -1,16 +1,12 @@
 package io.faro.server.read;
 
 import com.google.protobuf.MessageLite;
-import io.faro.core.runtime.Platform;
-import io.faro.server.flow.Headroom;
-import io.faro.server.flow.MemoryBudget;
-import io.faro.server.flow.MemoryBudget.Reservation;
 import io.faro.server.metrics.Counter;
 import io.faro.server.metrics.Counters;
+import io.faro.server.read.MemoryBudget.Reservation;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.Reply;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -18,19 +14,13 @@ import java.util.function.Supplier;
 
 /**
  * Admits reads to the server's read memory. Each holds its memory from before it touches the store
- * until its response has left the process, so slow readers cannot exhaust the server. Cached and
- * small reads go first and have a reserve, so that they do not wait for a disk. Thread-safe.
+ * until its response has left the process, so slow readers cannot exhaust the server. Large disk
+ * reads have their own half of it, so that cached and small reads do not wait for a disk.
+ * Thread-safe.
  */
-final class ReadQueue {
-  /** One application may use 4/5 of the read memory. */
-  private static final int SHARE_FACTOR = 4;
-
-  private static final int RESERVE_DIVISOR = 4;
-
+final class ReadAdmission {
   /** A disk read up to this size costs little more than its seek. */
   static final int SMALL_READ_BYTES = 128 << 10;
-
-  private static final Duration MAX_MEMORY_WAIT = Duration.ofHours(1);
 
   /**
    * What one step of a read needs.
@@ -48,21 +38,27 @@ final class ReadQueue {
       BooleanSupplier isAwaited) {}
 
   private final Counters counters;
-  private final MemoryBudget budget;
+  private final MemoryBudget fastReadBudget;
+  private final MemoryBudget diskReadBudget;
   private final AtomicLong queuedDiskBytes = new AtomicLong();
 
-  ReadQueue(Platform platform, Counters counters, long capacityBytes) {
+  ReadAdmission(Counters counters, long capacityBytes) {
     this.counters = counters;
-    this.budget =
-        new MemoryBudget(
-            platform,
-            MemoryBudget.newFixedPool(capacityBytes),
-            new Headroom(SHARE_FACTOR, capacityBytes / RESERVE_DIVISOR),
-            MAX_MEMORY_WAIT);
+    this.fastReadBudget = new MemoryBudget(capacityBytes / 2);
+    this.diskReadBudget = new MemoryBudget(capacityBytes / 2);
   }
 
-  MemoryBudget getBudget() {
-    return budget;
+  int getWaiterCount() {
+    return fastReadBudget.getWaiterCount() + diskReadBudget.getWaiterCount();
+  }
+
+  long getReservedBytes() {
+    return fastReadBudget.getReservedBytes() + diskReadBudget.getReservedBytes();
+  }
+
+  void removeAbandonedWaiters() {
+    fastReadBudget.removeAbandonedWaiters();
+    diskReadBudget.removeAbandonedWaiters();
   }
 
   /** Returns the bytes that accepted reads have yet to get from disks. */
@@ -87,10 +83,10 @@ final class ReadQueue {
   }
 
   private CompletableFuture<Reservation> reserve(Demand demand) {
+    MemoryBudget budget = demand.diskBytes <= SMALL_READ_BYTES ? fastReadBudget : diskReadBudget;
     return budget.reserve(
         demand.applicationId,
         demand.memoryBytes + demand.heapBytes,
-        /* urgent= */ demand.diskBytes <= SMALL_READ_BYTES,
         demand.heapBytes,
         demand.isAwaited);
   }

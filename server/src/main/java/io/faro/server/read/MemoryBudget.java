@@ -1,0 +1,218 @@
+package io.faro.server.read;
+
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.RpcException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares a fixed amount of memory among applications. The one that holds least goes next, and a
+ * grant leaves a quarter of that application's usage free. So one application takes up to 4/5, and
+ * competing ones converge to equal shares. Thread-safe; futures complete with no lock held.
+ */
+final class MemoryBudget {
+  private static final int SHARE_FACTOR = 4;
+
+  /** Bounds the heap that waiting requests occupy. */
+  private static final long MAX_QUEUED_HEAP_BYTES = 64 << 20;
+
+  private static final int WAITER_HEAP_BYTES = 512;
+
+  private record Waiter(
+      long applicationId,
+      long byteCount,
+      int heapBytes,
+      BooleanSupplier isNeeded,
+      CompletableFuture<Reservation> result) {}
+
+  private final long capacityBytes;
+
+  /** An application that gets a grant moves to the end, so equal ones take turns. */
+  private final Map<Long, Deque<Waiter>> waitersByApplication = new LinkedHashMap<>();
+
+  private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
+  private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
+  private long reservedBytes;
+  private long queuedHeapBytes;
+  private boolean serving;
+
+  MemoryBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /**
+   * Reserves memory once it is free. The future fails with {@code UNAVAILABLE} if the queue is
+   * full, or once {@code isNeeded} is false.
+   *
+   * @param requestBytes the heap that the caller's request occupies while it waits
+   */
+  CompletableFuture<Reservation> reserve(
+      long applicationId, long byteCount, int requestBytes, BooleanSupplier isNeeded) {
+    Waiter waiter =
+        new Waiter(
+            applicationId,
+            byteCount,
+            requestBytes + WAITER_HEAP_BYTES,
+            isNeeded,
+            new CompletableFuture<>());
+    synchronized (this) {
+      if (waitersByApplication.isEmpty() && fits(waiter)) {
+        return CompletableFuture.completedFuture(new Reservation(applicationId, byteCount));
+      }
+      long ownHeapBytes = queuedHeapBytesByApplication.getOrDefault(applicationId, 0L);
+      if (ownHeapBytes + requestBytes >= MAX_QUEUED_HEAP_BYTES - queuedHeapBytes) {
+        return CompletableFuture.failedFuture(
+            newUnavailableException(getWaiterCount() + " requests wait for memory"));
+      }
+      waitersByApplication.computeIfAbsent(applicationId, key -> new ArrayDeque<>()).add(waiter);
+      addQueuedHeapBytes(applicationId, waiter.heapBytes);
+    }
+    serveWaiters();
+    return waiter.result;
+  }
+
+  /** Fails the waiting requests that are no longer needed. */
+  void removeAbandonedWaiters() {
+    List<Waiter> abandoned = new ArrayList<>();
+    synchronized (this) {
+      for (Deque<Waiter> waiters : waitersByApplication.values()) {
+        for (int count = waiters.size(); count > 0; count--) {
+          Waiter waiter = waiters.remove();
+          (waiter.isNeeded.getAsBoolean() ? waiters : abandoned).add(waiter);
+        }
+      }
+      waitersByApplication.values().removeIf(Deque::isEmpty);
+      abandoned.forEach(waiter -> addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes));
+    }
+    abandoned.forEach(MemoryBudget::failAbandonedWaiter);
+    serveWaiters();
+  }
+
+  synchronized long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  synchronized int getWaiterCount() {
+    return waitersByApplication.values().stream().mapToInt(Deque::size).sum();
+  }
+
+  private void serveWaiters() {
+    synchronized (this) {
+      // A grant may release its reservation at once; the flag prevents unbounded recursion.
+      if (serving || waitersByApplication.isEmpty()) {
+        return;
+      }
+      serving = true;
+    }
+    while (true) {
+      Waiter waiter;
+      Reservation reservation;
+      synchronized (this) {
+        waiter = pollWaiter();
+        if (waiter == null) {
+          serving = false;
+          return;
+        }
+        reservation = new Reservation(waiter.applicationId, waiter.byteCount);
+      }
+      if (waiter.isNeeded.getAsBoolean()) {
+        waiter.result.complete(reservation);
+      } else {
+        reservation.release();
+        failAbandonedWaiter(waiter);
+      }
+    }
+  }
+
+  private @Nullable Waiter pollWaiter() {
+    if (waitersByApplication.isEmpty()) {
+      return null;
+    }
+    Deque<Waiter> waiters =
+        Collections.min(
+            waitersByApplication.values(),
+            Comparator.comparingLong(queue -> getReservedBytes(queue.element().applicationId)));
+    if (!fits(waiters.element())) {
+      return null;
+    }
+    Waiter waiter = waiters.remove();
+    waitersByApplication.remove(waiter.applicationId);
+    if (!waiters.isEmpty()) {
+      waitersByApplication.put(waiter.applicationId, waiters);
+    }
+    addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes);
+    return waiter;
+  }
+
+  private boolean fits(Waiter waiter) {
+    return reservedBytes == 0
+        || capacityBytes - reservedBytes - waiter.byteCount
+            >= getReservedBytes(waiter.applicationId) / SHARE_FACTOR;
+  }
+
+  private long getReservedBytes(long applicationId) {
+    return reservedBytesByApplication.getOrDefault(applicationId, 0L);
+  }
+
+  private void addReservedBytes(long applicationId, long byteCount) {
+    reservedBytes += byteCount;
+    addToTotal(reservedBytesByApplication, applicationId, byteCount);
+  }
+
+  private void addQueuedHeapBytes(long applicationId, long byteCount) {
+    queuedHeapBytes += byteCount;
+    addToTotal(queuedHeapBytesByApplication, applicationId, byteCount);
+  }
+
+  private static void addToTotal(Map<Long, Long> totals, long applicationId, long byteCount) {
+    if (totals.merge(applicationId, byteCount, Long::sum) == 0) {
+      totals.remove(applicationId);
+    }
+  }
+
+  private static void failAbandonedWaiter(Waiter waiter) {
+    waiter.result.completeExceptionally(newUnavailableException("no memory became free in time"));
+  }
+
+  private static RpcException newUnavailableException(String message) {
+    return new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, message);
+  }
+
+  /** Memory that is set aside for one request. */
+  final class Reservation {
+    private final long applicationId;
+    private long byteCount;
+
+    /** Call it with the budget's lock held. */
+    private Reservation(long applicationId, long byteCount) {
+      this.applicationId = applicationId;
+      this.byteCount = byteCount;
+      addReservedBytes(applicationId, byteCount);
+    }
+
+    /** Returns all memory beyond {@code remainingBytes} to the budget. */
+    void shrinkTo(long remainingBytes) {
+      synchronized (MemoryBudget.this) {
+        long releasedBytes = Math.max(0, byteCount - remainingBytes);
+        byteCount -= releasedBytes;
+        addReservedBytes(applicationId, -releasedBytes);
+      }
+      serveWaiters();
+    }
+
+    /** Returns the memory to the budget. Idempotent. */
+    void release() {
+      shrinkTo(0);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.faro.server.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.server.read.MemoryBudget.Reservation;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryBudgetTest {
+  private static final int MIB = 1 << 20;
+
+  private record Grant(long applicationId, Reservation reservation) {}
+
+  private final MemoryBudget budget = new MemoryBudget(100L * MIB);
+  private final Deque<Grant> grants = new ArrayDeque<>();
+
+  @Test
+  void servesTenThousandReadersWithinTheCapacity() {
+    List<CompletableFuture<Reservation>> requests =
+        IntStream.range(0, 10_000).mapToObj(reader -> request(reader % 50)).toList();
+
+    while (!grants.isEmpty()) {
+      assertThat(budget.getReservedBytes()).isLessThanOrEqualTo(100L * MIB);
+      releaseOldestGrant();
+    }
+
+    assertThat(requests)
+        .allMatch(request -> request.isDone() && !request.isCompletedExceptionally());
+    assertThat(budget.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void greedyApplicationLeavesHeadroomAndConvergesToAnEqualShare() {
+    IntStream.range(0, 10_000).forEach(reader -> request(1));
+    assertThat(grants).hasSize(80);
+    assertThat(request(2)).isCompleted();
+    IntStream.range(0, 2000).forEach(reader -> request(2));
+
+    IntStream.range(0, 1000).forEach(index -> releaseOldestGrant());
+
+    assertThat(grants.stream().filter(grant -> grant.applicationId() == 2).count())
+        .isBetween(grants.size() / 2L - 2, grants.size() / 2L + 2);
+  }
+
+  @Test
+  void aStreamOfSmallRequestsDoesNotStarveALargeOne() {
+    IntStream.range(0, 100).forEach(this::request);
+    CompletableFuture<Reservation> large = budget.reserve(500, 50L * MIB, 0, () -> true);
+
+    for (int index = 0; index < 50; index++) {
+      assertThat(request(1000 + index)).isNotDone();
+      releaseOldestGrant();
+    }
+
+    assertThat(large).isCompleted();
+  }
+
+  @Test
+  void failsAbandonedAndExcessRequests() {
+    budget.reserve(1, 100L * MIB, 0, () -> true);
+    CompletableFuture<Reservation> abandoned = budget.reserve(1, MIB, 0, () -> false);
+    CompletableFuture<Reservation> needed = budget.reserve(1, MIB, 30 * MIB, () -> true);
+
+    assertThat(budget.reserve(1, MIB, 30 * MIB, () -> true)).isCompletedExceptionally();
+    assertThat(budget.reserve(2, MIB, MIB, () -> true)).isNotDone();
+    budget.removeAbandonedWaiters();
+    assertThat(abandoned).isCompletedExceptionally();
+    assertThat(needed).isNotDone();
+  }
+
+  private CompletableFuture<Reservation> request(long applicationId) {
+    CompletableFuture<Reservation> result = budget.reserve(applicationId, MIB, 0, () -> true);
+    result.thenAccept(reservation -> grants.add(new Grant(applicationId, reservation)));
+    return result;
+  }
+
+  private void releaseOldestGrant() {
+    grants.remove().reservation().release();
+  }
+}
