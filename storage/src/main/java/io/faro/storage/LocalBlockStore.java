@@ -297,6 +297,7 @@ public final class LocalBlockStore implements BlockStore {
                 context.settings.bufferBytes(),
                 buffer.getPool().getUsedBytes(),
                 buffer.getCache().getRetainedBytes(),
+                standbyLoader.isLoading(),
                 buffer.getDirtyBytes(),
                 reservedBytes,
                 getAvailableBytes(),

@@ -5,6 +5,7 @@ package io.faro.storage;
  *
  * @param bufferUsedBytes dirty bytes and cached bytes
  * @param retainedBytes flushed, unread bytes that this store caches for the fleet
+ * @param loadingStandby whether runs are being read into the buffer for a restarting peer
  * @param dirtyBytes buffer bytes that are not on disk yet
  * @param availableBytes the largest reservation that would succeed
  * @param diskBytesPerSecond the measured write bandwidth of all writable disks
@@ -15,6 +16,7 @@ public record StorageStatistics(
     long bufferCapacityBytes,
     long bufferUsedBytes,
     long retainedBytes,
+    boolean loadingStandby,
     long dirtyBytes,
     long reservedBytes,
     long availableBytes,

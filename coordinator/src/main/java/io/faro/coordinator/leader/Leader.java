@@ -216,7 +216,8 @@ final class Leader {
 
   private FleetLoad computeFleetLoad() {
     UpcomingServers upcoming = upgradeController.getUpcomingServers();
-    return FleetLoad.compute(state, membership, upcoming.flushAheadIds(), upcoming.avoidedIds());
+    return FleetLoad.compute(
+        state, membership, upcoming.flushAheadIds(), upcoming.avoidedIds(), upcoming.nextWaveIds());
   }
 
   private boolean affectsMaintenance(HeartbeatRequest previous, HeartbeatRequest current) {

@@ -30,6 +30,9 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
   /** Disk use below this fraction does not affect placement. */
   private static final double DISK_USE_THRESHOLD = 0.5;
 
+  /** Nor do unread cached blocks below this fraction of a buffer. */
+  private static final double RETAINED_THRESHOLD = 0.5;
+
   /**
    * Avoided servers count as full. One that flushes ahead counts as at least as dirty as the mean
    * of those that do not, because it would otherwise attract more writes than its disk can take.
@@ -38,11 +41,13 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
       ClusterState state,
       Membership membership,
       Set<Integer> flushAheadIds,
-      Set<Integer> avoidedIds) {
+      Set<Integer> avoidedIds,
+      Set<Integer> nextWaveIds) {
     List<ServerRecord> servingServers = new ArrayList<>();
     byte[] loads = new byte[state.getCluster().getNextServerId()];
     Arrays.fill(loads, (byte) NOT_SERVING);
     double dirtyFractionSum = 0;
+    double retainedFractionSum = 0;
     double maxPushRate = 1;
     for (ServerRecord server : state.getServers()) {
       ServerActivity activity = membership.getActivity(server);
@@ -50,12 +55,15 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
       if (isServing(server, membership)) {
         servingServers.add(server);
         dirtyFractionSum += getDirtyFraction(load);
+        retainedFractionSum += getRetainedFraction(load);
         maxPushRate = Math.max(maxPushRate, activity.getPushBytesPerSecond());
       } else if (!activity.hasHeartbeat()
           && server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
         loads[Membership.getId(server)] = UNKNOWN;
       }
     }
+    // Avoiding many servers would then push unread blocks out of the other servers' caches.
+    boolean cachesFilling = retainedFractionSum > RETAINED_THRESHOLD * servingServers.size();
     double usualDirtyFraction =
         servingServers.stream()
             .filter(server -> !flushAheadIds.contains(Membership.getId(server)))
@@ -68,7 +76,7 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
       double minDirtyFraction = flushAheadIds.contains(serverId) ? usualDirtyFraction : 0;
       loads[serverId] =
           (byte)
-              (avoidedIds.contains(serverId)
+              ((cachesFilling ? nextWaveIds : avoidedIds).contains(serverId)
                   ? FULL
                   : computeLoad(membership.getActivity(server), minDirtyFraction, maxPushRate));
     }
@@ -100,16 +108,20 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
     return (double) load.getDirtyBytes() / Math.max(1, load.getBufferCapacityBytes());
   }
 
-  /** Returns the mean of buffer use and relative push rate, or the disk use if that is higher. */
+  private static double getRetainedFraction(ServerLoad load) {
+    return (double) load.getRetainedBytes() / Math.max(1, load.getBufferCapacityBytes());
+  }
+
+  /**
+   * Returns the mean of the dirty fraction and the relative push rate, raised by a filling cache,
+   * or the disk use if that is higher.
+   */
   private static int computeLoad(
       ServerActivity activity, double minDirtyFraction, double maxPushRate) {
     ServerLoad load = activity.getHeartbeat().getLoad();
     double dirtyFraction = Math.max(minDirtyFraction, getDirtyFraction(load));
     double traffic = (dirtyFraction + activity.getPushBytesPerSecond() / maxPushRate) / 2;
-    // A cache that is more than half full of unread blocks may have to drop some.
-    double retainedFraction =
-        (double) load.getRetainedBytes() / Math.max(1, load.getBufferCapacityBytes());
-    traffic += (1 - traffic) * Math.max(0, retainedFraction - 0.5);
+    traffic += (1 - traffic) * Math.max(0, getRetainedFraction(load) - RETAINED_THRESHOLD);
     long storedBytes = getStoredBytes(load);
     double diskUse = (double) storedBytes / Math.max(1, storedBytes + getFreeBytes(load));
     double diskPressure = (diskUse - DISK_USE_THRESHOLD) / (1 - DISK_USE_THRESHOLD);

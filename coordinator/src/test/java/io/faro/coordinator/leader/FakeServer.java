@@ -44,6 +44,7 @@ final class FakeServer {
   String drainFailure = "";
   String probeFailure = "";
   long dirtyBytes;
+  long retainedBytes;
   long underReplicatedBytes;
   long lossCount;
   DiskReport disk = DiskReport.newBuilder().setState("healthy").setFreeBytes(1_000).build();
@@ -168,6 +169,7 @@ final class FakeServer {
                 ServerLoad.newBuilder()
                     .setBufferCapacityBytes(100)
                     .setDirtyBytes(dirtyBytes)
+                    .setRetainedBytes(retainedBytes)
                     .addDisks(disk));
     if (lastResponse.getSendInventory()) {
       request.setInventory(inventory);

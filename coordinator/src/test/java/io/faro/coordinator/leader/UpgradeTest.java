@@ -105,6 +105,26 @@ class UpgradeTest {
   }
 
   @Test
+  void withFillingCachesNewGroupsAvoidOnlyTheNextWaveAndPreferEmptierCaches() {
+    cluster = new FakeCluster(12);
+    cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(10));
+    cluster.servers.forEach(server -> server.retainedBytes = 60);
+    cluster.servers.get(11).retainedBytes = 90;
+    long applicationId =
+        cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
+    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runSeconds(5);
+
+    assertThat(cluster.servers)
+        .filteredOn(server -> server.running && server.lastResponse.getRestartsNext())
+        .containsExactly(cluster.servers.get(1));
+    RenewLeaseRequest renewal =
+        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
+    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
+        .containsExactly(255, 255, 254, 25, 25, 25, 25, 25, 25, 25, 25, 25, 101);
+  }
+
+  @Test
   void canaryPausesAndResumes() {
     UpgradeStatus canary = runUpgrade(newRequest("2").setMaxWaves(2));
     cluster.runSeconds(30);

@@ -37,6 +37,7 @@ public record ServerStatus(
             .setBufferCapacityBytes(storage.bufferCapacityBytes())
             .setBufferUsedBytes(storage.bufferUsedBytes())
             .setRetainedBytes(storage.retainedBytes())
+            .setLoadingStandby(storage.loadingStandby())
             .setDirtyBytes(storage.dirtyBytes())
             .setPushedBytes(counters.get(Counter.PUSHED_BYTES))
             .setFetchedBytes(counters.get(Counter.FETCHED_BYTES))

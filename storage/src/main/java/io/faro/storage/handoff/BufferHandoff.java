@@ -244,9 +244,9 @@ public final class BufferHandoff {
     RunMemory runMemory = new RunMemory(inherited.pages, context.platform.getNanoTime());
     runMemory.locationsOffset = RunVerifier.getLocationsOffset(run);
     buffer.addCached(run, runMemory);
-    if (inherited.retained) {
-      buffer.getCache().setPriority(run, CachePriority.PRIMARY);
-    }
+    buffer
+        .getCache()
+        .setPriority(run, inherited.retained ? CachePriority.PRIMARY : CachePriority.SECONDARY);
     context.restoredBytes.add(run.getSummary().dataBytes());
   }
 

@@ -69,6 +69,10 @@ public final class StandbyLoader {
     startLoads();
   }
 
+  public boolean isLoading() {
+    return !loadsByDisk.isEmpty();
+  }
+
   public void tick() {
     standbyRuns.removeIf(run -> !isStandby(run));
     runsByPeerId.values().removeIf(runs -> runs.stream().noneMatch(StandbyLoader::isStandby));
