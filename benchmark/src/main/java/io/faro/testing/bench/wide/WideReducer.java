@@ -1,5 +1,6 @@
 package io.faro.testing.bench.wide;
 
+import io.faro.core.Limits;
 import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
 import io.faro.client.BlockBatch;
@@ -69,6 +70,9 @@ public final class WideReducer {
 
   /** Starts its own servers. The times are those of each shuffle's first read. */
   public void measure(Report report, long seed) throws IOException, InterruptedException {
+    Limits.checkRange("--reducer-maps", mapCount, 1, Integer.MAX_VALUE / 2 - 4);
+    Limits.checkRange("--reducer-blocks-per-map", blocksPerMap, 1, BYTES_PER_MAP);
+    Limits.checkRange("--reducer-runs", runCount, 1, 1000);
     new SplittableRandom(seed).nextBytes(pattern);
     try (BenchCluster cluster =
         BenchCluster.start(

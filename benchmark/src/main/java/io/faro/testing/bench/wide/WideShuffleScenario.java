@@ -31,7 +31,8 @@ import picocli.CommandLine.Option;
     name = "wide-shuffle",
     description = {
       "Measures Spark shuffles on hundreds of servers, which share this JVM.",
-      "ROWS: SQL rows into 20,000 partitions. SMALL: 150 MiB in 600 x 2,000, on all servers and on 6."
+      "ROWS: SQL rows into 20,000 partitions. SMALL: 150 MiB in 600 x 2,000, on all servers and on 6.",
+      "REDUCER: one partition of 100,000 maps and 2.5 GB, read from two server processes."
     })
 public final class WideShuffleScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(WideShuffleScenario.class);
@@ -42,7 +43,8 @@ public final class WideShuffleScenario extends Scenario {
 
   private enum Part {
     ROWS,
-    SMALL
+    SMALL,
+    REDUCER
   }
 
   private record RowRun(
@@ -53,6 +55,7 @@ public final class WideShuffleScenario extends Scenario {
       double sparkCpuSeconds) {}
 
   @Mixin private SparkOptions sparkOptions = new SparkOptions();
+  @Mixin private WideReducer reducer = new WideReducer();
 
   @Option(names = "--parts", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
   private Set<Part> parts = EnumSet.allOf(Part.class);
@@ -86,6 +89,10 @@ public final class WideShuffleScenario extends Scenario {
     }
     report.put("servers", serverCount);
     long totalBufferBytes = serverCount * BUFFER_BYTES_PER_SERVER;
+    if (parts.contains(Part.REDUCER)) {
+      // It goes first, because it measures the heap of this JVM.
+      reducer.measure(report, seed);
+    }
     if (parts.contains(Part.ROWS)) {
       try (SharedJvmFleet fleet = SharedJvmFleet.start(serverCount, totalBufferBytes);
           SparkEngine engine = openEngine(fleet)) {
