@@ -22,6 +22,7 @@ class LocalFailureTest extends ClientTestBase {
   private boolean inLoopTask;
   private boolean failsNextLoopTask;
   private boolean failsAllocations;
+  private boolean failsNextSubmission;
 
   @Test
   void anErrorOnTheLoopFailsTheOpenOperationsAndNoLaterOne() {
@@ -41,6 +42,20 @@ class LocalFailureTest extends ClientTestBase {
       assertLocalFailure(commit);
       servers.forEach(ScriptedServer::releaseHeldAnswers);
       assertComplete(startRead(failingClient), SECOND);
+    }
+  }
+
+  @Test
+  void aResponseThatCannotBePassedToTheLoopFailsItsRead() {
+    startCluster(3);
+    commitAttempt(0, 12_000);
+    servers.forEach(server -> server.isCached = false);
+    try (FaroClient failingClient = newFailingClient()) {
+      RecordedRead read = startRead(failingClient);
+
+      failsNextSubmission = true;
+
+      assertLocalFailure(read.result);
     }
   }
 
@@ -120,6 +135,10 @@ class LocalFailureTest extends ClientTestBase {
         newProxy(
             EventLoop.class,
             (method, arguments) -> {
+              if (!inLoopTask && failsNextSubmission) {
+                failsNextSubmission = false;
+                throw new OutOfMemoryError("Java heap space");
+              }
               Runnable task = (Runnable) arguments[arguments.length - 1];
               arguments[arguments.length - 1] = (Runnable) () -> runLoopTask(task);
               return method.invoke(realLoop, arguments);

@@ -94,7 +94,7 @@ public final class ServerOptions {
           newSizeParser("16m"),
           "256m",
           "Off-heap memory for blocks, at least 16m. Reads in progress use a quarter as much again"
-              + " (32m to 1g).");
+              + " (64m to 1g).");
 
   public static final Option<Path> BUFFER_DIRECTORY =
       new Option<>(

@@ -42,7 +42,7 @@ public record ServerSettings(
         "",
         coordinators,
         storage,
-        Math.max(32 << 20, Math.min(1 << 30, storage.bufferBytes() / 4)),
+        Math.max(64 << 20, Math.min(1 << 30, storage.bufferBytes() / 4)),
         ServerOptions.DEFAULT_HOT_GROUP_BYTES,
         ServerOptions.DEFAULT_REPAIR_BYTES_PER_SECOND,
         (int) Math.min(2 << 20, storage.bufferBytes() / 8),

@@ -1,6 +1,5 @@
 package io.faro.testing.bench.wide;
 
-import io.faro.core.Limits;
 import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
 import io.faro.client.BlockBatch;
@@ -15,6 +14,7 @@ import io.faro.client.ShuffleReader;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.Hashing;
+import io.faro.core.Limits;
 import io.faro.core.config.Configuration;
 import io.faro.core.runtime.Futures;
 import io.faro.testing.harness.BenchCluster;

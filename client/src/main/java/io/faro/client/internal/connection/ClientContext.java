@@ -53,6 +53,17 @@ public record ClientContext(
    */
   public <T> void runOnCompletion(
       CompletableFuture<T> future, BiConsumer<T, @Nullable Throwable> callback) {
-    future.whenComplete((result, failure) -> loop.execute(() -> callback.accept(result, failure)));
+    future.whenComplete(
+        (result, failure) -> {
+          try {
+            loop.execute(() -> callback.accept(result, failure));
+          } catch (OutOfMemoryError e) {
+            // The future would swallow it, and the callback's operation would wait forever.
+            loop.execute(
+                () -> {
+                  throw e;
+                });
+          }
+        });
   }
 }
