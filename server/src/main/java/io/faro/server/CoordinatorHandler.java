@@ -13,6 +13,7 @@ import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.DrainOrder;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.MountPoint;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.rpc.RpcException;
@@ -66,7 +67,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
         .mountPoints()
         .forEach(
             (directory, mountPoint) ->
-                request.putMountPoints(directory.toString(), mountPoint.toString()));
+                request.addMountPoints(
+                    MountPoint.newBuilder()
+                        .setDataDirectory(directory.toString())
+                        .setPath(mountPoint.toString())));
     return request
         .setName(state.settings.name())
         .setClusterId(state.getIdentity().clusterId())

@@ -90,6 +90,7 @@ public final class ServerProcess {
 
   private int serveRequests(FileAccess files, Network rpcNetwork, NettyNetwork httpNetwork)
       throws IOException {
+    var warmUp = WarmUp.start();
     ServerSettings settings = ServerOptions.toSettings(configuration);
     Supplier<KeyRing> keyRing =
         ReloadingValue.of(configuration.get(ServerOptions.CLUSTER_KEY_FILE), KeyRing::load);
@@ -103,7 +104,7 @@ public final class ServerProcess {
                 keyRing,
                 (service, store) -> {
                   VersionCheckHandler.register(service, platform, lifecycle);
-                  return WarmUp.start(service, store);
+                  return warmUp.apply(service, store);
                 })
             .join();
     stopSignal.thenRun(() -> server.requestStop(lifecycle.isRestartExpected()));

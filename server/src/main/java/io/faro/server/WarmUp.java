@@ -13,7 +13,6 @@ import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.storage.BlockStore;
-import io.faro.storage.StoredGroup;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.KeyRing;
@@ -38,10 +37,10 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,9 +58,14 @@ final class WarmUp {
   private static final int PARTITION_COUNT = 64;
   private static final GroupPlacement PLACEMENT =
       new GroupPlacement(0, 0, PARTITION_COUNT, 0, 0, List.of(), Durability.DISK);
-  private static final int ROUND_COUNT = 8;
+
+  /** The second round is the first whose read fetches a block. */
+  private static final int ROUND_COUNT = 2;
+
   private static final int PAYLOAD_BYTES = 1 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private record Target(RpcService service, BlockStore store) {}
 
   private final RpcConnection connection;
 
@@ -69,35 +73,53 @@ final class WarmUp {
     this.connection = connection;
   }
 
-  /** Warms up on a thread of its own. The future never fails, and the store ends unchanged. */
-  static CompletableFuture<Void> start(RpcService service, BlockStore store) {
-    return CompletableFuture.runAsync(
-        () -> run(service, store), task -> new Thread(task, "faro-warm-up").start());
+  /**
+   * Starts the warm-up on a thread of its own. It begins with the transport, while the store is
+   * recovered, and continues when the result is applied. That future never fails, and the store
+   * ends unchanged.
+   */
+  static BiFunction<RpcService, BlockStore, CompletableFuture<Void>> start() {
+    CompletableFuture<Target> target = new CompletableFuture<>();
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    Thread thread = new Thread(() -> run(target, finished), "faro-warm-up");
+    thread.setDaemon(true);
+    thread.start();
+    return (service, store) -> {
+      target.complete(new Target(service, store));
+      return finished;
+    };
   }
 
-  private static void run(RpcService service, BlockStore store) {
-    List<StoredGroup> recoveredGroups = store.listGroups();
+  private static void run(CompletableFuture<Target> target, CompletableFuture<Void> finished) {
     try (Platform platform = new SystemPlatform();
         Network network = new NettyNetwork(1, Tls.DISABLED)) {
-      KeyRing keyRing = KeyRing.generate(platform.getRandom());
-      Address address =
-          new RpcServer(platform, network, () -> keyRing, service)
-              .listen(new Address("127.0.0.1", 0));
-      RpcClient client =
-          new RpcClient(platform, network, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
-      WarmUp warmUp = new WarmUp(client.connect(address, Notification.Listener.NONE).join());
-      for (int attemptId = 0; attemptId < ROUND_COUNT; attemptId++) {
-        warmUp.pushBlocks(attemptId);
-        warmUp.readPartition(SHUFFLE, attemptId);
-      }
-      // Only recovered blocks take the path that reads a disk.
-      recoveredGroups.stream()
-          .min(Comparator.comparingLong(StoredGroup::storedBytes))
-          .ifPresent(
-              group ->
-                  warmUp.readPartition(group.getShuffle(), group.placement().startPartition()));
+      connect(platform, network, new RpcService());
+      connect(platform, network, target.join().service).sendRequests(target.join().store);
+      finished.complete(null);
     } catch (IOException | CompletionException e) {
       LOG.debug("The warm-up ended early", e);
+    } finally {
+      finished.complete(null);
+    }
+  }
+
+  private static WarmUp connect(Platform platform, Network network, RpcService service)
+      throws IOException {
+    KeyRing keyRing = KeyRing.generate(platform.getRandom());
+    Address address =
+        new RpcServer(platform, network, () -> keyRing, service)
+            .listen(new Address("127.0.0.1", 0));
+    RpcClient client =
+        new RpcClient(platform, network, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
+    return new WarmUp(client.connect(address, Notification.Listener.NONE).join());
+  }
+
+  private void sendRequests(BlockStore store) {
+    try {
+      for (int attemptId = 0; attemptId < ROUND_COUNT; attemptId++) {
+        pushBlocks(attemptId);
+        readPartition(attemptId);
+      }
     } finally {
       store.deleteApplication(SHUFFLE.applicationId());
     }
@@ -122,22 +144,22 @@ final class WarmUp {
   }
 
   /** Locates one partition in memory and on disk, and fetches the first range that is listed. */
-  private void readPartition(ShuffleKey shuffle, int partition) {
+  private void readPartition(int partition) {
     LocateRequest.Builder locateRequest =
         LocateRequest.newBuilder()
-            .setApplicationId(shuffle.applicationId())
-            .setShuffleId(shuffle.shuffleId())
+            .setApplicationId(SHUFFLE.applicationId())
+            .setShuffleId(SHUFFLE.shuffleId())
             .addAllPartitionRanges(List.of(partition, partition + 1))
             .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()))
-            .setMaxInlineBytes(4 * PAYLOAD_BYTES)
+            .setMaxInlineBytes(BlockFormat.HEADER_BYTES + PAYLOAD_BYTES)
             .setMaxRangeBytes(4 * PAYLOAD_BYTES);
     call(Methods.LOCATE, locateRequest.clone().setMemoryOnly(true).build(), Unpooled.EMPTY_BUFFER);
     ByteString ranges =
         call(Methods.LOCATE, locateRequest.build(), Unpooled.EMPTY_BUFFER).getBlockRanges();
     FetchRangesRequest fetchRequest =
         FetchRangesRequest.newBuilder()
-            .setApplicationId(shuffle.applicationId())
-            .setShuffleId(shuffle.shuffleId())
+            .setApplicationId(SHUFFLE.applicationId())
+            .setShuffleId(SHUFFLE.shuffleId())
             .setBlockRanges(ranges.substring(0, Math.min(ranges.size(), BlockRanges.RANGE_BYTES)))
             .setMaxBytes(Limits.MAX_FETCH_BYTES)
             .build();

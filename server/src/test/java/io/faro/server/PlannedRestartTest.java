@@ -52,7 +52,7 @@ class PlannedRestartTest extends ClusterFixture {
     long storedBytes = cluster.getStatus(1).storage().storedBytes();
     cluster.stop(1);
 
-    cluster.start(1, cluster.getDirectory(1), WarmUp::start);
+    cluster.start(1, cluster.getDirectory(1), WarmUp.start());
 
     ServerStatus status = cluster.getStatus(1);
     assertThat(status.requestCounts().get("push")).isPositive();

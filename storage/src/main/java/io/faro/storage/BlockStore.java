@@ -22,6 +22,15 @@ public interface BlockStore extends AutoCloseable {
 
   /** Events of a store. Methods are called on any thread, with no lock held, and must not block. */
   interface Listener {
+    Listener NONE =
+        new Listener() {
+          @Override
+          public void onSpaceFreed() {}
+
+          @Override
+          public void onDataLost(String reason) {}
+        };
+
     /** A flush, a deletion or a disk freed space, so {@link #tryReserve} may succeed again. */
     void onSpaceFreed();
 

@@ -7,7 +7,15 @@ import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.supervisor.ClassDataArchive;
 import io.faro.core.LocalFiles;
+import io.faro.core.runtime.Platform;
+import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.BlockStore;
+import io.faro.storage.LocalBlockStore;
+import io.faro.storage.ServerIdentity;
+import io.faro.storage.StorageSettings;
+import io.faro.storage.file.LocalFileAccess;
 import io.faro.transport.proto.ServerStatus;
+import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +43,7 @@ final class TrainingRun {
     try (LocalCluster cluster =
         LocalCluster.create(LocalClusterSpec.builder(Path.of(args[0])).serverCount(1).build())) {
       startNode("coordinator", cluster.getCoordinators().get(0));
+      assignIdentity(cluster);
       startNode("server", cluster.getServers().get(0));
       while (cluster.getAdminClient().getStatus().getServersList().stream()
           .noneMatch(ServerStatus::getLive)) {
@@ -46,6 +55,24 @@ final class TrainingRun {
       System.err.println(e);
     }
     Runtime.getRuntime().halt(exitCode);
+  }
+
+  /** Only a server with an identity serves the pushes and reads of its warm-up. */
+  private static void assignIdentity(LocalCluster cluster) {
+    String clusterId = cluster.getAdminClient().getStatus().getClusterId();
+    StorageSettings settings =
+        StorageSettings.of(cluster.getServers().get(0).getDataDirectories(), 16 << 20);
+    try (Platform platform = new SystemPlatform();
+        BlockStore store =
+            LocalBlockStore.open(
+                    settings,
+                    platform,
+                    new LocalFileAccess(false),
+                    ByteBufAllocator.DEFAULT,
+                    BlockStore.Listener.NONE)
+                .join()) {
+      store.assignIdentity(new ServerIdentity(clusterId, 1)).join();
+    }
   }
 
   private static void startNode(String command, LocalNode node) {

@@ -1,6 +1,7 @@
 package io.faro.coordinator.membership;
 
 import io.faro.coordinator.state.Checks;
+import io.faro.transport.proto.MountPoint;
 import io.faro.transport.proto.RegisterServerRequest;
 
 /**
@@ -15,20 +16,23 @@ final class MountCheck {
     if (request.getServerId() != 0) {
       return;
     }
-    request
-        .getMountPointsMap()
-        .forEach(
-            (directory, mountPoint) -> {
-              String previousMountPoint = previous.getMountPointsOrDefault(directory, mountPoint);
-              String prefix = mountPoint.endsWith("/") ? mountPoint : mountPoint + "/";
-              if (!previousMountPoint.equals(mountPoint) && previousMountPoint.startsWith(prefix)) {
-                throw Checks.newPreconditionFailure(
-                    "data directory %s is empty, and %s is not mounted; mount its disk, or run 'faro server remove %s' to add the server as a new one"
-                        .formatted(
-                            Checks.sanitize(directory),
-                            Checks.sanitize(previousMountPoint),
-                            request.getName()));
-              }
-            });
+    for (MountPoint mount : request.getMountPointsList()) {
+      for (MountPoint previousMount : previous.getMountPointsList()) {
+        if (previousMount.getDataDirectory().equals(mount.getDataDirectory())
+            && isBelow(previousMount.getPath(), mount.getPath())) {
+          throw Checks.newPreconditionFailure(
+              "data directory %s is empty, and %s is not mounted; mount its disk, or run 'faro server remove %s' to add the server as a new one"
+                  .formatted(
+                      Checks.sanitize(mount.getDataDirectory()),
+                      Checks.sanitize(previousMount.getPath()),
+                      request.getName()));
+        }
+      }
+    }
+  }
+
+  private static boolean isBelow(String path, String ancestor) {
+    return !path.equals(ancestor)
+        && path.startsWith(ancestor.endsWith("/") ? ancestor : ancestor + "/");
   }
 }

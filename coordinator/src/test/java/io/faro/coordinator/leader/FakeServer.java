@@ -12,6 +12,7 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.MountPoint;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
@@ -113,7 +114,7 @@ final class FakeServer {
   RegisterServerRequest.Builder newRegistration() {
     return RegisterServerRequest.newBuilder()
         .setName(name)
-        .putMountPoints("/mnt/disk", mountPoint)
+        .addMountPoints(MountPoint.newBuilder().setDataDirectory("/mnt/disk").setPath(mountPoint))
         .setClusterId(serverId == 0 ? "" : "cluster")
         .setServerId(serverId)
         .setAddress(address)

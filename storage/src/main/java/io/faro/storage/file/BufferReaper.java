@@ -27,19 +27,20 @@ final class BufferReaper implements Closeable {
   /** A session of its own keeps the reaper alive when the server's process group is killed. */
   private static final Path SETSID = Path.of("/usr/bin/setsid");
 
-  // In a container the first sleep is never completed, which leaves the file to the next container.
+  // The wait is in the background, because the JVM's exit takes 300 ms longer while a child runs.
   private static final String SCRIPT =
       """
       trap '' HUP INT TERM
       file=$1 parent=$2 polls=$3 interval=$4
       if IFS= read -r handoff && IFS= read -r checkpoint; then
         read -r _
-        sleep "$interval"
-        while [ $((polls -= 1)) -gt 0 ] && [ -e "$handoff" ] && [ -d "/proc/$parent" ] &&
-          [ -e "$checkpoint" ] && ! [ "$checkpoint" -nt "$handoff" ]; do
-          sleep "$interval"
-        done
-        rm -f -- "$handoff"
+        {
+          while sleep "$interval" && [ $((polls -= 1)) -gt 0 ] && [ -e "$handoff" ] &&
+            [ -d "/proc/$parent" ] && [ -e "$checkpoint" ] && ! [ "$checkpoint" -nt "$handoff" ]; do
+            :
+          done
+          rm -f -- "$handoff"
+        } &
       fi
       rm -f -- "$file"
       """;

@@ -164,7 +164,7 @@ public final class LocalSharedMemory implements SharedMemory, Closeable {
 
   @Override
   public void release() {
-    try {
+    try (reaper) {
       Files.deleteIfExists(file);
     } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", file, e.toString());
