@@ -73,6 +73,7 @@ public final class Catalog {
   public Run addRun(long runId, Group group, RunSummary summary) {
     Run run = new Run(runId, group, summary);
     group.runs.put(runId, run);
+    group.shuffle.maxRunId = Math.max(group.shuffle.maxRunId, runId);
     addStoredBytes(group, summary.dataBytes());
     return run;
   }

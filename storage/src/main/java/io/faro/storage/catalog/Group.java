@@ -13,8 +13,8 @@ public final class Group {
   public long storedBytes;
   long version;
 
-  /** The version that set the single-copy mark, or 0 if it is clear. */
-  long singleCopyVersion;
+  /** The version that set the single-copy mark, or 0 if it is clear. Needs no lock. */
+  volatile long singleCopyVersion;
 
   /** The run that took the last append without sync. */
   public @Nullable Run lastRun;

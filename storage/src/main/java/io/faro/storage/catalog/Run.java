@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * Blocks of one group that are indexed, flushed and deleted together. A run is open while it takes
  * appends, and immutable once sealed. It is in the buffer, in a segment, or both.
  *
- * <p>Guarded by the store lock. The summary and the index fields may be read without it once the
- * run is indexed.
+ * <p>Guarded by the store lock. The summary, the index fields and the descriptor may be read
+ * without it once the run is indexed.
  */
 public final class Run {
   private static final BitSet NO_ENTRIES = new BitSet(0);
@@ -26,6 +26,7 @@ public final class Run {
   private @Nullable RunMemory memory;
   private @Nullable Segment segment;
   private long segmentOffset;
+  private int indexInSegment;
   private boolean deleted;
 
   /** Its index is corrupt or a read failed. It is omitted until its disk passes a probe. */
@@ -90,7 +91,12 @@ public final class Run {
     return segmentOffset;
   }
 
-  void setLocation(@Nullable Segment segment, long segmentOffset) {
+  int getIndexInSegment() {
+    return indexInSegment;
+  }
+
+  void setLocation(@Nullable Segment segment, int indexInSegment, long segmentOffset) {
+    this.indexInSegment = indexInSegment;
     this.segment = segment;
     this.segmentOffset = segmentOffset;
   }

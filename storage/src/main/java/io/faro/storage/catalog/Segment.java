@@ -4,13 +4,19 @@ import io.faro.core.ShuffleKey;
 import io.faro.storage.disk.Disk;
 import io.faro.storage.format.FileNames;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An append-only file of runs. Guarded by the store lock. */
 public final class Segment {
+  /** The length of a segment, and its live runs with their offsets, at one time. */
+  @SuppressWarnings(
+      "ArrayRecordComponent") // Copying arrays keeps the store lock for the least time.
+  public record Snapshot(long length, Run[] runs, long[] offsets) {}
+
   private final Disk disk;
   private final long id;
   private final Path file;
@@ -18,7 +24,11 @@ public final class Segment {
   /** The large shuffle that has this segment to itself, or null. */
   private final @Nullable ShuffleKey owner;
 
-  private final Set<Run> runs = new LinkedHashSet<>();
+  /** The live runs, in no order. Each knows its index here. */
+  private final List<Run> runs = new ArrayList<>();
+
+  /** The offset of each of {@link #runs}, so that a snapshot copies two arrays and reads no run. */
+  private long[] offsets = new long[4];
 
   /** The end of the last completed write. It may be read without the lock. */
   private volatile long length;
@@ -55,8 +65,13 @@ public final class Segment {
     return owner;
   }
 
-  public Set<Run> getRuns() {
-    return Collections.unmodifiableSet(runs);
+  public List<Run> getRuns() {
+    return Collections.unmodifiableList(runs);
+  }
+
+  public Snapshot takeSnapshot() {
+    Run[] liveRuns = runs.toArray(Run[]::new);
+    return new Snapshot(length, liveRuns, Arrays.copyOf(offsets, liveRuns.length));
   }
 
   public long getLength() {
@@ -105,15 +120,25 @@ public final class Segment {
     if (previous != null) {
       previous.remove(run);
     }
-    run.setLocation(this, offset);
+    if (runs.size() == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+    }
+    offsets[runs.size()] = offset;
+    run.setLocation(this, runs.size(), offset);
     runs.add(run);
     liveBytes += run.getRecordBytes();
     disk.storedBytes += run.getSummary().dataBytes();
   }
 
   public void remove(Run run) {
-    run.setLocation(null, 0);
-    runs.remove(run);
+    int index = run.getIndexInSegment();
+    Run last = runs.remove(runs.size() - 1);
+    if (index < runs.size()) {
+      runs.set(index, last);
+      offsets[index] = last.getSegmentOffset();
+      last.setLocation(this, index, offsets[index]);
+    }
+    run.setLocation(null, 0, 0);
     liveBytes -= run.getRecordBytes();
     deadBytes += run.getRecordBytes();
     disk.storedBytes -= run.getSummary().dataBytes();

@@ -15,6 +15,7 @@ public final class Shuffle {
   public long storedBytes;
   public long deletedBelowAttemptId;
   long lastDeletionNanos;
+  long maxRunId;
 
   /** Whether a reader has asked for blocks. */
   public boolean read;
@@ -29,6 +30,9 @@ public final class Shuffle {
   }
 
   public @Nullable Run findRun(long runId) {
+    if (runId > maxRunId) {
+      return null;
+    }
     for (Group group : groups.values()) {
       Run run = group.runs.get(runId);
       if (run != null) {

@@ -193,6 +193,18 @@ public final class LocalFileAccess implements FileAccess {
         && buffer.alignmentOffset(buffer.position(), ALIGNMENT) == 0;
   }
 
+  /** The JDK copies a heap buffer through a direct one of the same size, which its thread keeps. */
+  private static ByteBuffer limitHeapBytes(ByteBuffer buffer) {
+    int length =
+        buffer.isDirect() ? buffer.remaining() : Math.min(buffer.remaining(), BOUNCE_BUFFER_BYTES);
+    return buffer.slice(buffer.position(), length);
+  }
+
+  private static int advance(ByteBuffer buffer, int byteCount) {
+    buffer.position(buffer.position() + Math.max(0, byteCount));
+    return byteCount;
+  }
+
   private final class LocalFile implements OpenFile {
     private final FileChannel channel;
     private final boolean direct;
@@ -209,7 +221,7 @@ public final class LocalFileAccess implements FileAccess {
         int byteCount =
             direct && !isAligned(destination, offset)
                 ? readUnaligned(destination, offset)
-                : channel.read(destination, offset);
+                : advance(destination, channel.read(limitHeapBytes(destination), offset));
         if (byteCount <= 0) {
           throw new EOFException("the file ends before byte " + offset);
         }
@@ -232,7 +244,7 @@ public final class LocalFileAccess implements FileAccess {
     public void write(ByteBuffer source, long position) throws IOException {
       long offset = position;
       while (source.hasRemaining()) {
-        offset += channel.write(source, offset);
+        offset += advance(source, channel.write(limitHeapBytes(source), offset));
       }
     }
 

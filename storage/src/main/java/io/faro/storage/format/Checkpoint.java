@@ -1,9 +1,12 @@
 package io.faro.storage.format;
 
 import io.faro.core.ShuffleKey;
+import io.faro.core.placement.GroupPlacement;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The partition-to-disk map of one disk, with the deletion watermarks of the whole store.
@@ -20,7 +23,9 @@ public record Checkpoint(
     List<SegmentEntry> segments) {
   public static final Checkpoint EMPTY = new Checkpoint(0, 0, List.of(), List.of(), List.of());
 
-  private static final int MAGIC = 0xFA20_434B;
+  static final int MAGIC = 0xFA20_434B;
+
+  private static final BitSet NO_ENTRIES = new BitSet(0);
 
   /** The blocks of a shuffle's attempts below {@code belowAttemptId} are deleted. */
   public record Watermark(ShuffleKey shuffle, long belowAttemptId) {}
@@ -29,32 +34,14 @@ public record Checkpoint(
   public record SegmentEntry(long segmentId, long length, List<StoredRun> runs) {}
 
   public ByteBuffer encode() {
-    long byteCount = 28 + 8L * diskIds.size() + 20L * watermarks.size() + 20L * segments.size();
-    for (SegmentEntry segment : segments) {
-      for (StoredRun run : segment.runs) {
-        byteCount += 12 + RunDescriptor.BYTES + (run.corruptEntries().length() + 7) / 8;
-      }
-    }
-    ByteBuffer buffer = Formats.allocate(MAGIC, Math.toIntExact(byteCount));
-    buffer.putLong(sequence).putLong(stoppedIncarnation).putInt(diskIds.size());
-    diskIds.forEach(buffer::putLong);
-    buffer.putInt(watermarks.size());
-    for (Watermark watermark : watermarks) {
-      buffer.putLong(watermark.shuffle.applicationId()).putInt(watermark.shuffle.shuffleId());
-      buffer.putLong(watermark.belowAttemptId);
-    }
-    buffer.putInt(segments.size());
-    for (SegmentEntry segment : segments) {
-      buffer.putLong(segment.segmentId).putLong(segment.length).putInt(segment.runs.size());
-      for (StoredRun run : segment.runs) {
-        run.descriptor().encode(buffer.putLong(run.offset()));
-        Formats.putBytes(buffer, run.corruptEntries().toByteArray());
-      }
-    }
-    return Formats.seal(buffer, 0);
+    CheckpointEncoder encoder =
+        new CheckpointEncoder(sequence, stoppedIncarnation, diskIds, watermarks, segments.size());
+    segments.forEach(encoder::addSegment);
+    return encoder.finish();
   }
 
   public static Checkpoint decode(ByteBuffer encoded) throws CorruptDataException {
+    Map<ByteBuffer, GroupPlacement> placements = new HashMap<>();
     return Formats.decode(
         encoded,
         MAGIC,
@@ -65,21 +52,41 @@ public record Checkpoint(
                 body.getLong(),
                 Formats.getList(body, ByteBuffer::getLong),
                 Formats.getList(body, Checkpoint::decodeWatermark),
-                Formats.getList(body, Checkpoint::decodeSegment)));
+                Formats.getList(body, segment -> decodeSegment(segment, placements))));
+  }
+
+  /**
+   * Sets the stopped incarnation of a valid checkpoint to 0, and returns the bytes at its start
+   * that have changed. They lie within one sector, so they can be written in place.
+   */
+  public static ByteBuffer clearStoppedIncarnation(ByteBuffer encoded) {
+    int incarnationOffset = Formats.PREFIX_BYTES + Long.BYTES;
+    Formats.seal(encoded.putLong(incarnationOffset, 0).position(encoded.limit()), 0);
+    int length = incarnationOffset + Long.BYTES;
+    return ByteBuffer.allocate(length).put(0, encoded, 0, length);
   }
 
   private static Watermark decodeWatermark(ByteBuffer buffer) {
     return new Watermark(new ShuffleKey(buffer.getLong(), buffer.getInt()), buffer.getLong());
   }
 
-  private static SegmentEntry decodeSegment(ByteBuffer buffer) {
+  private static SegmentEntry decodeSegment(
+      ByteBuffer buffer, Map<ByteBuffer, GroupPlacement> placements) {
     return new SegmentEntry(
-        buffer.getLong(), getOffset(buffer), Formats.getList(buffer, Checkpoint::decodeRun));
+        buffer.getLong(),
+        getOffset(buffer),
+        Formats.getList(buffer, run -> decodeRun(run, placements)));
   }
 
-  private static StoredRun decodeRun(ByteBuffer buffer) {
+  private static StoredRun decodeRun(
+      ByteBuffer buffer, Map<ByteBuffer, GroupPlacement> placements) {
     return new StoredRun(
-        getOffset(buffer), RunDescriptor.decode(buffer), BitSet.valueOf(Formats.getBytes(buffer)));
+        getOffset(buffer), RunDescriptor.decode(buffer, placements), decodeCorruptEntries(buffer));
+  }
+
+  private static BitSet decodeCorruptEntries(ByteBuffer buffer) {
+    byte[] bytes = Formats.getBytes(buffer);
+    return bytes.length == 0 ? NO_ENTRIES : BitSet.valueOf(bytes);
   }
 
   private static long getOffset(ByteBuffer buffer) {

@@ -5,7 +5,9 @@ import io.faro.core.Limits;
 import io.faro.core.placement.GroupPlacement;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Describes a run, in its record header and in checkpoints. */
 public record RunDescriptor(
@@ -20,6 +22,7 @@ public record RunDescriptor(
   public static final long MAX_RUN_ID = 1L << 41;
 
   static final int BYTES = 86;
+  private static final int PLACEMENT_BYTES = 29;
   private static final int MAX_DATA_BYTES = 1 << 30;
 
   /** Returns the length of the run's record: header, index, blocks and padding. */
@@ -45,11 +48,16 @@ public record RunDescriptor(
   }
 
   static RunDescriptor decode(ByteBuffer buffer) {
+    return decode(buffer, new HashMap<>());
+  }
+
+  /** Runs with equal placements share one, which {@code placements} finds by its encoding. */
+  static RunDescriptor decode(ByteBuffer buffer, Map<ByteBuffer, GroupPlacement> placements) {
     RunDescriptor run =
         new RunDescriptor(
             buffer.getLong(),
             buffer.getLong(),
-            decodePlacement(buffer),
+            decodePlacement(buffer, placements),
             buffer.get() != 0,
             new RunSummary(
                 buffer.getInt(),
@@ -70,6 +78,14 @@ public record RunDescriptor(
         IndexDirectory.getByteCount(blockCount),
         IndexEncoder.getMaxBytes(blockCount));
     return run;
+  }
+
+  private static GroupPlacement decodePlacement(
+      ByteBuffer buffer, Map<ByteBuffer, GroupPlacement> placements) {
+    int start = buffer.position();
+    buffer.position(start + PLACEMENT_BYTES);
+    return placements.computeIfAbsent(
+        buffer.slice(start, PLACEMENT_BYTES), encoded -> decodePlacement(encoded.duplicate()));
   }
 
   private static GroupPlacement decodePlacement(ByteBuffer buffer) {

@@ -34,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the state of one disk, on its maintenance thread: its checkpoint, the headers of the runs
@@ -44,7 +45,11 @@ final class DiskRecovery {
       new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
 
   /** A run on this disk. */
-  record FoundRun(Segment segment, StoredRun stored, boolean checkpointed) {}
+  record FoundRun(long runId, Segment segment, StoredRun stored, boolean checkpointed) {
+    FoundRun(Segment segment, StoredRun stored, boolean checkpointed) {
+      this(stored.descriptor().runId(), segment, stored, checkpointed);
+    }
+  }
 
   final Disk disk;
   final List<Segment> segments = new ArrayList<>();
@@ -56,6 +61,7 @@ final class DiskRecovery {
   boolean checkpointComplete = true;
 
   private final StoreContext context;
+  private @Nullable ByteBuffer revokingHeader;
   private boolean scanned;
 
   private DiskRecovery(StoreContext context, Disk disk) {
@@ -70,11 +76,29 @@ final class DiskRecovery {
     return recovery;
   }
 
+  /**
+   * Makes the checkpoint of a planned stop an ordinary one, without rewriting its runs. An ordinary
+   * one is synced too: after a crash, a power loss could still bring back the claim that it
+   * replaced.
+   */
+  void revokeStop() throws IOException {
+    try (OpenFile file = disk.io.open(disk.directory.resolve(FileNames.CHECKPOINT), Mode.WRITE)) {
+      if (revokingHeader != null) {
+        file.write(revokingHeader, 0);
+      }
+      file.sync();
+    }
+    disk.io.syncDirectory();
+  }
+
   private void readCheckpoint() {
     try {
       ByteBuffer content = disk.io.readFile(FileNames.CHECKPOINT);
       if (content != null) {
         checkpoint = Checkpoint.decode(content);
+        if (checkpoint.stoppedIncarnation() != 0) {
+          revokingHeader = Checkpoint.clearStoppedIncarnation(content);
+        }
       }
     } catch (IOException e) {
       problems.add("ignoring the checkpoint in " + disk.directory + ": " + e.getMessage());

@@ -136,7 +136,7 @@ public final class Recovery {
         .writeIdentities()
         .exceptionally(failure -> null)
         .thenCompose(ignored -> restored)
-        .thenCompose(ignored -> context.lock.call(() -> checkpointer.tryWrite(0)))
+        .thenCompose(ignored -> context.lock.call(() -> renewCheckpoints(found)))
         .thenCombine(
             restored,
             (ignored, restoredBuffer) ->
@@ -151,13 +151,40 @@ public final class Recovery {
                     mountPoints));
   }
 
+  /**
+   * Completes when no checkpoint claims a planned stop any more. A start does not wait for a new
+   * checkpoint if it found one on each disk, because that takes a second for a million runs.
+   */
+  private CompletableFuture<Void> renewCheckpoints(List<DiskRecovery> found) {
+    Checkpoint newest = findNewestCheckpoint(found);
+    if (newest.sequence() == 0
+        || found.stream()
+            .anyMatch(recovery -> recovery.checkpoint.sequence() != newest.sequence())) {
+      return checkpointer.tryWrite(0);
+    }
+    return StorageFutures.requireAny(
+            found.stream()
+                .map(recovery -> recovery.disk.io.submitMaintenanceTask(recovery::revokeStop))
+                .toList())
+        .handle(
+            (ignored, failure) -> {
+              if (failure == null) {
+                context.lock.run(checkpointer::onStopRevoked);
+              }
+              return null;
+            });
+  }
+
+  private static Checkpoint findNewestCheckpoint(List<DiskRecovery> found) {
+    return found.stream()
+        .map(recovery -> recovery.checkpoint)
+        .max(Comparator.comparingLong(Checkpoint::sequence))
+        .orElseThrow();
+  }
+
   /** Returns the incarnation of the newest snapshot, if each of its disks has all its runs. */
   private static long getStoppedIncarnation(List<DiskRecovery> found) {
-    Checkpoint newest =
-        found.stream()
-            .map(recovery -> recovery.checkpoint)
-            .max(Comparator.comparingLong(Checkpoint::sequence))
-            .orElseThrow();
+    Checkpoint newest = findNewestCheckpoint(found);
     List<Long> completeDiskIds =
         found.stream()
             .filter(recovery -> recovery.checkpointComplete)
@@ -180,11 +207,15 @@ public final class Recovery {
       }
       runs.addAll(recovery.runs);
     }
-    runs.forEach(run -> catalog.reserveRunId(run.stored().descriptor().runId()));
+
     // An interrupted compaction leaves two copies of a run. The more trusted one is added first.
     runs.sort(
-        Comparator.comparing((FoundRun run) -> !run.stored().corruptEntries().isEmpty())
+        Comparator.comparingLong(FoundRun::runId)
+            .thenComparing(run -> !run.stored().corruptEntries().isEmpty())
             .thenComparing(run -> !run.checkpointed()));
+    if (!runs.isEmpty()) {
+      catalog.reserveRunId(runs.get(runs.size() - 1).runId());
+    }
     long blockCount = 0;
     for (FoundRun run : runs) {
       blockCount += installRun(run) ? run.stored().descriptor().summary().blockCount() : 0;

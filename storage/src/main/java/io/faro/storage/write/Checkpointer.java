@@ -12,8 +12,10 @@ import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.format.Checkpoint.SegmentEntry;
 import io.faro.storage.format.Checkpoint.Watermark;
+import io.faro.storage.format.CheckpointEncoder;
 import io.faro.storage.format.FileNames;
 import io.faro.storage.format.StoredRun;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -69,6 +71,11 @@ public final class Checkpointer {
       sequence = checkpoint.sequence();
       stopSequence = checkpoint.stoppedIncarnation() == 0 ? 0 : sequence;
     }
+  }
+
+  /** Allows appends, because the recovered checkpoint no longer claims a planned stop. */
+  public void onStopRevoked() {
+    stopSequence = 0;
   }
 
   /** Keeps later checkpoints newer than that of a disk that was added. */
@@ -142,16 +149,16 @@ public final class Checkpointer {
     List<Watermark> watermarks = catalog.listWatermarks();
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     for (Disk disk : targets) {
-      Checkpoint checkpoint =
-          new Checkpoint(
-              writtenSequence,
-              stoppedIncarnation,
-              diskIds,
-              watermarks,
-              segments.getSegments(disk).stream().map(Checkpointer::toEntry).toList());
+      List<Segment> listed = List.copyOf(segments.getSegments(disk));
       writes.add(
           disk.io.submitMaintenanceTask(
-              () -> disk.io.replaceFile(FileNames.CHECKPOINT, checkpoint.encode())));
+              () -> {
+                CheckpointEncoder encoder =
+                    new CheckpointEncoder(
+                        writtenSequence, stoppedIncarnation, diskIds, watermarks, listed.size());
+                listed.forEach(segment -> encoder.addSegment(readEntry(segment)));
+                disk.io.replaceFile(FileNames.CHECKPOINT, encoder.finish());
+              }));
     }
     pendingCount++;
     return StorageFutures.requireAny(writes)
@@ -167,11 +174,26 @@ public final class Checkpointer {
                     }));
   }
 
-  private static SegmentEntry toEntry(Segment segment) {
-    List<StoredRun> runs = new ArrayList<>(segment.getRuns().size());
-    for (Run run : segment.getRuns()) {
-      runs.add(new StoredRun(run.getSegmentOffset(), run.getDescriptor(), run.getCorruptEntries()));
-    }
-    return new SegmentEntry(segment.getId(), segment.getLength(), runs);
+  /**
+   * Holds the store lock only to copy the segment's length and run list. A run that moves between
+   * two such copies is listed twice, or lies beyond a listed length, where recovery scans for it.
+   */
+  private SegmentEntry readEntry(Segment segment) {
+    Segment.Snapshot snapshot = context.lock.call(segment::takeSnapshot);
+    List<StoredRun> runs =
+        new AbstractList<>() {
+          @Override
+          public StoredRun get(int index) {
+            Run run = snapshot.runs()[index];
+            return new StoredRun(
+                snapshot.offsets()[index], run.getDescriptor(), run.getCorruptEntries());
+          }
+
+          @Override
+          public int size() {
+            return snapshot.runs().length;
+          }
+        };
+    return new SegmentEntry(segment.getId(), snapshot.length(), runs);
   }
 }
