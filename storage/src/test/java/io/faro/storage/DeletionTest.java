@@ -97,7 +97,9 @@ class DeletionTest extends StoreFixture {
       for (int application = remainder; application < 200; application += 10) {
         store.deleteApplication(application);
       }
-      Thread.sleep(20);
+      // Each maintenance tick reads the free space of each disk.
+      int expectedCount = files.spaceReadCount.get() + 4 * directories.size();
+      waitUntil(() -> files.spaceReadCount.get() >= expectedCount);
     }
 
     waitUntil(() -> getSegmentBytes() == 0);

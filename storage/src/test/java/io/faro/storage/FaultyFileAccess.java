@@ -30,6 +30,7 @@ final class FaultyFileAccess extends ForwardingFileAccess {
 
   final AtomicLong readBytes = new AtomicLong();
   final AtomicInteger segmentSyncCount = new AtomicInteger();
+  final AtomicInteger spaceReadCount = new AtomicInteger();
   final AtomicInteger blockedCount = new AtomicInteger();
 
   /** If positive, the size of each directory's file system, which its files then fill. */
@@ -120,6 +121,7 @@ final class FaultyFileAccess extends ForwardingFileAccess {
 
   @Override
   public Space getSpace(Path directory) throws IOException {
+    spaceReadCount.incrementAndGet();
     if (capacityBytes > 0) {
       long usedBytes =
           list(directory).stream()

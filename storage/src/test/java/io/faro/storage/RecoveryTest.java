@@ -157,4 +157,18 @@ class RecoveryTest extends StoreFixture {
 
     assertBlocks(readAll(SHUFFLE), expected);
   }
+
+  @Test
+  void aCrashAfterARestartDoesNotCountAsItsPlannedStop() {
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 20);
+    restart();
+    crash();
+
+    RecoveryResult result = open();
+
+    assertThat(result.recoveredIncarnation()).isZero();
+    assertThat(result.problems()).isEmpty();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
 }
