@@ -54,7 +54,12 @@ public final class OpenLoopLoad {
     OpenLoopLoad load = new OpenLoopLoad(engine, mix, startEpochMillis);
     List<CompletableFuture<JobRecord>> records = load.submitJobs(readDelay, stopCondition);
     if (!readDelay.isZero()) {
-      load.submitJobs(UNREACHED_READ_DELAY, Futures.allOf(List.copyOf(records))::isDone).stream()
+      // The limit keeps late jobs from filling the disks with data that is never deleted.
+      CompletableFuture<Void> end =
+          Futures.allOf(List.copyOf(records))
+              .completeOnTimeout(
+                  null, readDelay.plus(mix.period()).toMillis(), TimeUnit.MILLISECONDS);
+      load.submitJobs(UNREACHED_READ_DELAY, end::isDone).stream()
           .filter(CompletableFuture::isDone)
           .forEach(records::add);
     }
