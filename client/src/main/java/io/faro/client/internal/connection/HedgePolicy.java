@@ -62,6 +62,11 @@ public final class HedgePolicy {
     return ageNanos >= getDelay().toNanos();
   }
 
+  /** Returns whether a response took so little time that its server cannot be saturated. */
+  public boolean isFast(long latencyNanos) {
+    return latencyNanos < minDelay.toNanos();
+  }
+
   /** Charges a duplicate to the budget and returns true, if it is due and the budget allows it. */
   public boolean tryStartHedge(long byteCount, long ageNanos) {
     if (budgetBytes <= 0 || !isOverdue(ageNanos)) {

@@ -207,12 +207,13 @@ final class BlockFetcher {
     int addedCount = transfer.window.addBlocks(payload);
     payload.release();
     transfer.slots.and(transfer.window.missingSlots);
-    hedging.recordResponse(payload.getByteCount(), context.getNanos() - fetch.startNanos);
+    long latencyNanos = context.getNanos() - fetch.startNanos;
+    hedging.recordResponse(payload.getByteCount(), latencyNanos);
     RangeFetch original = transfer.original;
-    removeFetch(transfer, fetch);
+    removeFetch(transfer, fetch, addedCount == 0 || hedging.isFast(latencyNanos));
     if (transfer.slots.isEmpty()) {
       endTransfer(transfer);
-      if (original != null && original != fetch) {
+      if (original != null && original != fetch && hedging.isFast(latencyNanos)) {
         leaveSlowServer(original.link);
       }
     } else if (fetch == original) {
@@ -266,7 +267,7 @@ final class BlockFetcher {
 
   private void onFailed(Transfer transfer, RangeFetch fetch, RpcException failure) {
     boolean isOriginal = fetch == transfer.original;
-    removeFetch(transfer, fetch);
+    removeFetch(transfer, fetch, true);
     if (isOriginal) {
       table.removeServer(fetch.link.getServerId());
       locator.recordFailure(fetch.link, fetch.startNanos, failure);
@@ -278,11 +279,15 @@ final class BlockFetcher {
     }
   }
 
-  /** A hedge that ends before its original has duplicated nothing. */
-  private void removeFetch(Transfer transfer, RangeFetch fetch) {
+  /**
+   * Between two saturated servers, either request may win after both have used disk and network.
+   */
+  private void removeFetch(Transfer transfer, RangeFetch fetch, boolean refundsHedge) {
     if (fetch == transfer.hedge) {
       transfer.hedge = null;
-      hedging.recordWin(transfer.getMaxBytes());
+      if (refundsHedge) {
+        hedging.recordWin(transfer.getMaxBytes());
+      }
     } else {
       transfer.original = null;
     }

@@ -181,19 +181,22 @@ final class BlockLocator implements LocateCall.Listener {
   @Override
   public void onPage(LocateCall call, BlockRanges ranges, ReceivedBlocks blocks, boolean finished) {
     int byteCount = blocks.getByteCount() + ranges.size() * BlockRanges.RANGE_BYTES;
+    long latencyNanos = context.getNanos() - call.startNanos;
+    boolean isFast = hedging.isFast(latencyNanos);
+    boolean refundsHedge = isFast || blocks.getByteCount() == 0;
     inlineBlocks.add(blocks);
     rejections.addAcceptedRanges(call.link.getServerId(), ranges);
     targets = null;
     if (finished || table.isComplete()) {
-      removeCall(call);
+      removeCall(call, refundsHedge);
       call.cancel();
-      hedging.recordResponse(byteCount, context.getNanos() - call.startNanos);
+      hedging.recordResponse(byteCount, latencyNanos);
     }
-    if (table.isComplete()) {
+    if (table.isComplete() && isFast) {
       markOvertakenServers(call);
     } else if (finished) {
       history.recordResponse(call);
-      if (call.incomplete && !call.uncached) {
+      if (call.incomplete && !call.uncached && !table.isComplete()) {
         recordUnavailableDisk(call);
       }
     }
@@ -203,7 +206,7 @@ final class BlockLocator implements LocateCall.Listener {
 
   @Override
   public void onFailure(LocateCall call, RpcException failure) {
-    removeCall(call);
+    removeCall(call, true);
     recordFailure(call.link, call.startNanos, failure);
     advanceSearch();
   }
@@ -311,10 +314,9 @@ final class BlockLocator implements LocateCall.Listener {
     }
   }
 
-  /** A hedge that ends before the search does has duplicated nothing. */
-  private void removeCall(LocateCall call) {
+  private void removeCall(LocateCall call, boolean refundsHedge) {
     history.getPendingCalls().remove(call);
-    if (call.hedgeBytes >= 0) {
+    if (call.hedgeBytes >= 0 && refundsHedge) {
       hedging.recordWin(call.hedgeBytes);
     }
   }
