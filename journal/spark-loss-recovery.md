@@ -21,6 +21,10 @@ search that times out has still sampled every group's servers.
 | Only the reported attempts | The job aborts: each attempt discovers one more map. |
 | With the search | Exactly the 5 maps run again. |
 
+Spark counts failed attempts per stage, so searching only the reported shuffle cost one attempt per input, and a join of
+four lost inputs aborted. A report now lists all shuffles of the stage, and the driver searches up to eight at once.
+A join of five erased inputs takes one failed attempt.
+
 The search has not been measured on a shuffle large enough to reach its timeout.
 
 ## Nondeterministic maps
@@ -49,6 +53,8 @@ price is a false alarm if no reducer had consumed the old attempt: the driver ca
 
 One race remains, as with the built-in shuffle. A late task of an earlier stage attempt can replace a
 registered map without any loss report, and nothing compares those two attempts. It was not reproduced.
+
+That digest gave wrong answers and was replaced; see [spark-content-digest.md](spark-content-digest.md).
 
 ## A wrong guess
 

@@ -12,6 +12,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.testing.harness.Nodes;
 import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.TaskContext;
@@ -38,6 +39,12 @@ class AbsentClusterIT {
         LocalCluster.create(
             LocalClusterSpec.builder(environment.createDirectory()).serverCount(2).build())) {
       Map<String, String> settings = Fallbacks.createSettings(cluster);
+      // As in cluster deploy mode, only the driver's working directory has the credential.
+      Files.copy(
+          cluster.getDirectory().getClientCredentialFile(),
+          spark.getLogFile().resolveSibling("client.credential"),
+          StandardCopyOption.REPLACE_EXISTING);
+      settings.put("spark.faro.credential-file", "client.credential");
       settings.put("spark.dynamicAllocation.enabled", "true");
       settings.put("spark.dynamicAllocation.initialExecutors", "1");
       settings.put("spark.dynamicAllocation.maxExecutors", "1");

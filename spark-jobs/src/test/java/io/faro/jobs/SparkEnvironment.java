@@ -15,20 +15,24 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolutionException;
 import org.junit.jupiter.api.extension.ParameterResolver;
 
 /**
- * The processes that all tests share: a Faro cluster and one JVM with the shaded plugin for each
- * Spark release. The JVMs log to {@code target/spark-logs}.
+ * The processes that the tests of one JVM share: a Faro cluster and one JVM with the shaded plugin
+ * for each Spark release. The JVMs log to a directory in {@code target/spark-logs} that is named
+ * after the first test class.
  */
 final class SparkEnvironment implements AutoCloseable {
   static final int SERVER_COUNT = 3;
 
   private final TemporaryDirectory directory = new TemporaryDirectory();
   private final LocalCluster cluster;
+  private final Path logDirectory;
   private final Map<Integer, RemoteSpark> sparkByVersion = new HashMap<>();
 
-  private SparkEnvironment() throws IOException, InterruptedException {
+  private SparkEnvironment(String className) throws IOException, InterruptedException {
+    logDirectory = Path.of("target", "spark-logs", className);
     Logging.configure(Level.WARN);
     cluster =
         LocalCluster.start(
@@ -44,7 +48,7 @@ final class SparkEnvironment implements AutoCloseable {
           majorVersion,
           new RemoteSpark(
               RemoteSpark.createSetup(majorVersion).addFaroPlugin(cluster.getClientProperties()),
-              Path.of("target", "spark-logs", "spark-" + majorVersion)));
+              logDirectory.resolve("spark-" + majorVersion)));
     }
     return sparkByVersion.get(majorVersion);
   }
@@ -107,7 +111,17 @@ final class SparkEnvironment implements AutoCloseable {
       return context
           .getRoot()
           .getStore(ExtensionContext.Namespace.GLOBAL)
-          .getOrComputeIfAbsent(SparkEnvironment.class);
+          .getOrComputeIfAbsent(
+              SparkEnvironment.class,
+              key -> startEnvironment(context.getRequiredTestClass().getSimpleName()));
+    }
+
+    private static SparkEnvironment startEnvironment(String className) {
+      try {
+        return new SparkEnvironment(className);
+      } catch (IOException | InterruptedException e) {
+        throw new ParameterResolutionException("cannot start the cluster of " + className, e);
+      }
     }
   }
 }

@@ -2,9 +2,13 @@ package io.faro.spark.write;
 
 import io.faro.core.Hashing;
 import io.faro.spark.shuffle.DigestMode;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
 import java.io.OutputStream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedOutputStream;
+import org.apache.spark.serializer.JavaSerializer;
 import org.apache.spark.serializer.SerializationStream;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.serializer.SerializerInstance;
@@ -26,7 +30,7 @@ abstract class ContentDigest {
       case RECORDS ->
           serializer.supportsRelocationOfSerializedObjects()
               ? new OfBytes()
-              : new OfObjects(serializer.newInstance());
+              : new OfObjects(serializer);
     };
   }
 
@@ -36,7 +40,7 @@ abstract class ContentDigest {
   }
 
   /** Adds a record whose serialized form has just been flushed. */
-  abstract void addRecord(int partition, Object key, Object value);
+  abstract void addRecord(int partition, Object key, Object value) throws IOException;
 
   final long getValue() {
     return sum;
@@ -74,18 +78,23 @@ abstract class ContentDigest {
    */
   private static final class OfObjects extends ContentDigest {
     private final CRC32C checksum = new CRC32C();
+    private final OutputStream output =
+        new CheckedOutputStream(OutputStream.nullOutputStream(), checksum);
     private final SerializerInstance serializer;
+    private final boolean usesJavaSerialization;
+    private @Nullable ObjectOutputStream javaStream;
 
-    OfObjects(SerializerInstance serializer) {
-      this.serializer = serializer;
+    OfObjects(Serializer serializer) {
+      this.serializer = serializer.newInstance();
+      this.usesJavaSerialization = serializer instanceof JavaSerializer;
     }
 
     @Override
-    void addRecord(int partition, Object key, Object value) {
+    void addRecord(int partition, Object key, Object value) throws IOException {
       addHash(partition, Hashing.combine(hashObject(key), hashObject(value)));
     }
 
-    private long hashObject(@Nullable Object object) {
+    private long hashObject(@Nullable Object object) throws IOException {
       if (object == null) {
         return 0;
       } else if (object instanceof Long number) {
@@ -100,14 +109,33 @@ abstract class ContentDigest {
       checksum.reset();
       if (object instanceof byte[] bytes) {
         checksum.update(bytes);
+      } else if (usesJavaSerialization) {
+        writeJavaObject(object);
       } else {
-        SerializationStream stream =
-            serializer.serializeStream(
-                new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
+        SerializationStream stream = serializer.serializeStream(output);
         stream.writeValue(object, ClassTag$.MODULE$.Object());
         stream.close();
       }
       return checksum.getValue();
+    }
+
+    /** A new stream and its class descriptors would cost more than most objects. */
+    private void writeJavaObject(Object object) throws IOException {
+      if (javaStream == null) {
+        javaStream =
+            new ObjectOutputStream(output) {
+              @Override
+              protected void writeStreamHeader() {}
+
+              @Override
+              protected void writeClassDescriptor(ObjectStreamClass type) throws IOException {
+                writeInt(type.getName().hashCode());
+              }
+            };
+      }
+      javaStream.reset();
+      javaStream.writeObject(object);
+      javaStream.flush();
     }
   }
 
