@@ -72,7 +72,7 @@ public final class Catalog {
 
   public Run addRun(long runId, Group group, RunSummary summary) {
     Run run = new Run(runId, group, summary);
-    group.runs.put(runId, run);
+    group.add(run);
     group.shuffle.maxRunId = Math.max(group.shuffle.maxRunId, runId);
     addStoredBytes(group, summary.dataBytes());
     return run;
@@ -96,18 +96,14 @@ public final class Catalog {
     if (belowAttemptId > shuffle.deletedBelowAttemptId) {
       shuffle.deletedBelowAttemptId = belowAttemptId;
       shuffle.lastDeletionNanos = context.platform.getNanoTime();
-      for (Run run : shuffle.listRuns()) {
-        if (run.getSummary().maxAttemptId() < belowAttemptId) {
-          deleteRun(run);
-        }
-      }
+      deleteRuns(shuffle, belowAttemptId);
     }
   }
 
   public void deleteApplication(long applicationId) {
     ApplicationEntry application = applications.remove(applicationId);
     if (application != null) {
-      application.shuffles.values().forEach(shuffle -> shuffle.listRuns().forEach(this::deleteRun));
+      application.shuffles.values().forEach(shuffle -> deleteRuns(shuffle, Long.MAX_VALUE));
     }
   }
 
@@ -172,13 +168,20 @@ public final class Catalog {
     return shuffle == null ? null : shuffle.groups.get(snapshot.placement());
   }
 
+  private void deleteRuns(Shuffle shuffle, long belowAttemptId) {
+    for (Run run : shuffle.listRuns()) {
+      if (run.getSummary().maxAttemptId() < belowAttemptId) {
+        deleteRun(run);
+      }
+    }
+    shuffle.groups.values().forEach(Group::removeDeletedRuns);
+    shuffle.groups.values().removeIf(group -> group.getRuns().isEmpty());
+  }
+
   private void deleteRun(Run run) {
     Group group = run.getGroup();
     run.markDeleted();
-    group.runs.remove(run.getId());
-    if (group.runs.isEmpty()) {
-      group.shuffle.groups.remove(group.placement);
-    }
+
     addStoredBytes(group, -run.getSummary().dataBytes());
     if (run.getSegment() != null) {
       run.getSegment().remove(run);

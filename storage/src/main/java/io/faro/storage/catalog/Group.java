@@ -1,15 +1,19 @@
 package io.faro.storage.catalog;
 
 import io.faro.core.placement.GroupPlacement;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A partition group's runs in a store. Guarded by the store lock. */
 public final class Group {
   public final Shuffle shuffle;
   public final GroupPlacement placement;
-  public final NavigableMap<Long, Run> runs = new TreeMap<>();
+
+  /** By ascending id. New runs go last, so a list builds in a fraction of a tree's time. */
+  private final List<Run> runs = new ArrayList<>();
+
   public long storedBytes;
   long version;
 
@@ -25,5 +29,43 @@ public final class Group {
   public Group(Shuffle shuffle, GroupPlacement placement) {
     this.shuffle = shuffle;
     this.placement = placement;
+  }
+
+  /** Returns the runs by ascending id. */
+  public List<Run> getRuns() {
+    return Collections.unmodifiableList(runs);
+  }
+
+  /** Returns the runs whose id is at least {@code runId}, by ascending id. */
+  public List<Run> getRunsFrom(long runId) {
+    return getRuns().subList(findIndex(runId), runs.size());
+  }
+
+  @Nullable Run findRun(long runId) {
+    int index = findIndex(runId);
+    return index < runs.size() && runs.get(index).getId() == runId ? runs.get(index) : null;
+  }
+
+  void add(Run run) {
+    runs.add(findIndex(run.getId()), run);
+  }
+
+  void removeDeletedRuns() {
+    runs.removeIf(Run::isDeleted);
+  }
+
+  /** Returns the index of the first run whose id is at least {@code runId}. */
+  private int findIndex(long runId) {
+    int high = runs.size();
+    int low = high > 0 && runs.get(high - 1).getId() < runId ? high : 0;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (runs.get(middle).getId() < runId) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

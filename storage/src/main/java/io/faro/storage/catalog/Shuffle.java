@@ -26,7 +26,7 @@ public final class Shuffle {
   }
 
   public List<Run> listRuns() {
-    return groups.values().stream().flatMap(group -> group.runs.values().stream()).toList();
+    return groups.values().stream().flatMap(group -> group.getRuns().stream()).toList();
   }
 
   public @Nullable Run findRun(long runId) {
@@ -34,7 +34,7 @@ public final class Shuffle {
       return null;
     }
     for (Group group : groups.values()) {
-      Run run = group.runs.get(runId);
+      Run run = group.findRun(runId);
       if (run != null) {
         return run;
       }

@@ -140,7 +140,7 @@ public final class Reader {
     for (Group group : shuffle.groups.values()) {
       if (filter.findPartition(group.placement.startPartition()) < group.placement.endPartition()) {
         int endSize = runs.size() + MAX_PAGE_RUNS;
-        for (Run run : group.runs.tailMap(firstRunId).values()) {
+        for (Run run : group.getRunsFrom(firstRunId)) {
           if (runs.size() == endSize) {
             break;
           }

@@ -60,7 +60,7 @@ public final class StandbyLoader {
       Shuffle shuffle = catalog.findShuffle(key.getShuffle());
       Group group = shuffle == null ? null : shuffle.groups.get(key.placement());
       if (group != null) {
-        group.runs.values().stream().filter(StandbyLoader::canStandBy).forEach(runs::add);
+        group.getRuns().stream().filter(StandbyLoader::canStandBy).forEach(runs::add);
       }
     }
     runs.forEach(run -> buffer.getCache().setPriority(run, CachePriority.STANDBY));
