@@ -17,6 +17,9 @@ import org.apache.spark.sql.SparkSession;
  * execution coalesces the reads.
  */
 final class RowShuffleJob implements DriverJob {
+  /** The maps with rows are a sample of a large stage, and the driver must plan for that stage. */
+  private static final int EMPTY_MAP_COUNT = 600;
+
   private static final String QUERY =
       """
       SELECT xxhash64(*) FROM (
@@ -32,7 +35,8 @@ final class RowShuffleJob implements DriverJob {
         FROM (
           SELECT id, xxhash64(id, %d) & 9223372036854775807 AS a,
             xxhash64(%<d, id) & 9223372036854775807 AS b
-          FROM range(0, %d, 1, %d)))
+          FROM (SELECT id FROM range(0, %d, 1, %d)
+            UNION ALL SELECT id FROM range(0, %d, 1, %<d) WHERE xxhash64(id) = 0)))
       """;
 
   @Override
@@ -59,7 +63,8 @@ final class RowShuffleJob implements DriverJob {
                   QUERY.formatted(
                       shuffle.seed(),
                       shuffle.mapCount() * shuffle.rowsPerMap(),
-                      shuffle.mapCount()))
+                      shuffle.mapCount(),
+                      EMPTY_MAP_COUNT))
               .javaRDD();
       BenchmarkJob.retainShuffles(rowHashes.rdd());
       long checksum = rowHashes.map(row -> row.getLong(0)).fold(0L, Long::sum);

@@ -30,6 +30,9 @@ final class SharedJvmFleet implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final int IO_THREAD_COUNT = 4;
 
+  /** A server allocates its buffer as it fills. */
+  private static final long BUFFER_BYTES = 256 << 20;
+
   private final BenchCluster cluster;
   private final SystemPlatform platform = new SystemPlatform();
   private final NettyNetwork network =
@@ -40,14 +43,14 @@ final class SharedJvmFleet implements AutoCloseable {
     this.cluster = cluster;
   }
 
-  /** Starts servers that divide {@code totalBufferBytes}, and returns when all are members. */
-  static SharedJvmFleet start(int serverCount, long totalBufferBytes)
+  /** Starts the servers, and returns when all are members. */
+  static SharedJvmFleet start(int serverCount)
       throws IOException, InterruptedException, TimeoutException {
     SharedJvmFleet fleet =
         new SharedJvmFleet(
             BenchCluster.start(null, spec -> spec.serverCount(0).coordinatorCount(1)));
     try {
-      fleet.startServers(serverCount, totalBufferBytes / serverCount);
+      fleet.startServers(serverCount);
       return fleet;
     } catch (IOException | InterruptedException | TimeoutException | RuntimeException e) {
       fleet.close();
@@ -71,7 +74,7 @@ final class SharedJvmFleet implements AutoCloseable {
     cluster.close();
   }
 
-  private void startServers(int serverCount, long bufferBytes)
+  private void startServers(int serverCount)
       throws IOException, InterruptedException, TimeoutException {
     LocalCluster coordinators = cluster.getLocalCluster();
     KeyRing keyRing = KeyRing.load(coordinators.getDirectory().getClusterKeyFile());
@@ -82,7 +85,7 @@ final class SharedJvmFleet implements AutoCloseable {
               "server-" + index,
               new Address("127.0.0.1", 0),
               coordinators.getCoordinatorAddresses(),
-              StorageSettings.of(List.of(directory), bufferBytes));
+              StorageSettings.of(List.of(directory), BUFFER_BYTES));
       servers.add(
           ShuffleServer.start(settings, platform, network, new LocalFileAccess(true), () -> keyRing)
               .join());

@@ -38,7 +38,6 @@ public final class WideShuffleScenario extends Scenario {
   private static final Logger LOG = LoggerFactory.getLogger(WideShuffleScenario.class);
   private static final int TASK_SLOT_COUNT = 4;
   private static final int NARROW_SERVER_COUNT = 6;
-  private static final long BUFFER_BYTES_PER_SERVER = 16 << 20;
   private static final Duration IDLE_SAMPLE_DURATION = Duration.ofSeconds(3);
 
   private enum Part {
@@ -63,7 +62,7 @@ public final class WideShuffleScenario extends Scenario {
   @Option(names = "--servers", description = "The number of servers.")
   private int serverCount = 400;
 
-  @Option(names = "--maps", description = "The maps of ROWS.")
+  @Option(names = "--maps", description = "The nonempty maps of ROWS.")
   private int mapCount = 8;
 
   @Option(names = "--rows-per-map", description = "The rows of ROWS, which have about 200 bytes.")
@@ -88,21 +87,20 @@ public final class WideShuffleScenario extends Scenario {
       throw newUsageException("--runs must be positive, and --warm-up-runs at least 0");
     }
     report.put("servers", serverCount);
-    long totalBufferBytes = serverCount * BUFFER_BYTES_PER_SERVER;
     if (parts.contains(Part.REDUCER)) {
       // It goes first, because it measures the heap of this JVM.
       reducer.measure(report, seed);
     }
     if (parts.contains(Part.ROWS)) {
-      try (SharedJvmFleet fleet = SharedJvmFleet.start(serverCount, totalBufferBytes);
+      try (SharedJvmFleet fleet = SharedJvmFleet.start(serverCount);
           SparkEngine engine = openEngine(fleet)) {
         measureRows(fleet, engine, report);
       }
     }
     if (parts.contains(Part.SMALL)) {
       // Both drivers are new, so that their compilers have seen the same work.
-      try (SharedJvmFleet wideFleet = SharedJvmFleet.start(serverCount, totalBufferBytes);
-          SharedJvmFleet narrowFleet = SharedJvmFleet.start(NARROW_SERVER_COUNT, totalBufferBytes);
+      try (SharedJvmFleet wideFleet = SharedJvmFleet.start(serverCount);
+          SharedJvmFleet narrowFleet = SharedJvmFleet.start(NARROW_SERVER_COUNT);
           SparkEngine wideEngine = openEngine(wideFleet);
           SparkEngine narrowEngine = openEngine(narrowFleet)) {
         measureSmallJobs(wideEngine, narrowEngine, report);
