@@ -43,9 +43,9 @@ class GroupPlanTest extends ClientTestBase {
     writeAttempt(1, 1 << 30, 100);
     writeAttempt(2, 128 << 10, 100);
     assertThat(commits.stream().map(commit -> LocationHint.getPlanIndex(commit.locationHint())))
-        .containsExactly(2, 0, 1);
-    // The last partition is in the groups that start at servers 1, 16 and 4.
-    List<Integer> holderIds = List.of(1, 2, 16, 17, 4, 5);
+        .containsExactly(5, 0, 3);
+    // The last partition is in the groups that start at servers 1, 16 and 5.
+    List<Integer> holderIds = List.of(1, 2, 16, 17, 5, 6);
     servers.stream()
         .filter(server -> !holderIds.contains(server.serverId))
         .forEach(ScriptedServer::pause);

@@ -6,7 +6,7 @@ package io.faro.core.placement;
  * Plan 0 has the most groups, and each further plan has a quarter as many. See
  * journal/group-plans.md.
  *
- * @param maxGroupCount the group count of plan 0
+ * @param maxGroupCount the number of pinned lists, which limits every plan
  * @param mapCount 0 if the size was known, so that every attempt uses plan 0
  */
 public record GroupPlans(int maxGroupCount, int mapCount, int serverCount) {
@@ -45,11 +45,14 @@ public record GroupPlans(int maxGroupCount, int mapCount, int serverCount) {
   }
 
   public int getGroupCount(int planIndex) {
-    int groupCount = maxGroupCount;
-    for (int index = 0; index < planIndex && mapCount > 0; index++) {
+    if (mapCount == 0) {
+      return maxGroupCount;
+    }
+    int groupCount = computeMaxGroupCount(Integer.MAX_VALUE, serverCount);
+    for (int index = 0; index < planIndex; index++) {
       groupCount = (groupCount + PLAN_RATIO - 1) / PLAN_RATIO;
     }
-    return groupCount;
+    return Math.min(groupCount, maxGroupCount);
   }
 
   /** Returns the index of the plan for an attempt of {@code attemptBytes}. */

@@ -27,6 +27,12 @@ class GroupPlansTest {
   }
 
   @Test
+  void plansGiveEveryServerAsManyGroupsIfThePartitionsSuffice() {
+    assertThat(selectGroupCount(20, 112, 200, 16 << 20)).isEqualTo(20);
+    assertThat(selectGroupCount(20, 112, 200, 32 << 20)).isEqualTo(80);
+  }
+
+  @Test
   void shuffleOfKnownSizeHasOnePlan() {
     GroupPlans plans = new GroupPlans(100, 0, 0);
     assertThat(plans.selectPlan(1)).isZero();

@@ -38,6 +38,7 @@ final class GroupPlanner {
   private final int domainCount;
   private final ByteString reportedLoads;
   private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
+  private final List<List<Member>> groups = new ArrayList<>();
   private final List<List<Member>> unusedMembersByRank =
       List.of(new ArrayList<>(), new ArrayList<>());
 
@@ -64,11 +65,10 @@ final class GroupPlanner {
       ShuffleSpec spec, ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
     int groupCount = computeGroupCount(spec, clusterMap.getMembers().size());
     GroupPlanner planner = new GroupPlanner(clusterMap, reportedLoads, random);
-    List<List<Integer>> groups = new ArrayList<>();
-    while (groups.size() < groupCount) {
-      groups.add(planner.pinServers(spec.durability() == Durability.DISK ? 1 : 2));
+    for (int index = 0; index < groupCount; index++) {
+      planner.pinReplicas(spec.durability() == Durability.DISK ? 1 : 2);
     }
-    return groups;
+    return planner.groups.stream().map(planner::pinSpares).toList();
   }
 
   private static int computeGroupCount(ShuffleSpec spec, int serverCount) {
@@ -79,32 +79,29 @@ final class GroupPlanner {
     return (int) Math.min(maxGroupCount, 1 + spec.estimatedBytes() / TARGET_GROUP_BYTES);
   }
 
-  private List<Integer> pinServers(int replicaCount) {
+  /** Adds the servers that store the next group, unless the cluster lacks them. */
+  private void pinReplicas(int replicaCount) {
     List<Member> pinned = new ArrayList<>();
-    while (pinned.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
-      // Upgrades restart the domains in order. If the replicas are many waves apart, one of them
-      // usually keeps a job's blocks in memory until they are read.
-      int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
-      Predicate<Member> isDistant =
-          member ->
-              pinned.stream()
-                  .allMatch(other -> computeDomainDistance(member, other) >= minDistance);
-      Predicate<Member> isIndependent = member -> pinned.stream().allMatch(member::isIndependentOf);
-      Predicate<Member> hasOwnDomain =
-          member -> pinned.stream().allMatch(other -> other.domain() != member.domain());
-      Member selected =
-          pinned.size() < replicaCount
-              ? takeUnusedMember(pinned.size(), isIndependent.and(isDistant))
-              : null;
-      selected = selected != null ? selected : selectActive(isIndependent, isDistant);
-      // With two racks, the third candidate shares one. Writers skip it where it does not fit.
-      selected = selected != null ? selected : selectActive(hasOwnDomain, isDistant);
-      selected = selected != null ? selected : selectLessLoaded(members, hasOwnDomain);
+    while (pinned.size() < replicaCount) {
+      Member selected = takeUnusedMember(pinned);
+      if (selected == null && pinned.size() == 1) {
+        selected = exchangeSecondCandidate(pinned);
+      }
+      selected = selected != null ? selected : selectAnyMember(pinned);
       if (selected == null) {
         break;
       }
-      if (pinned.size() < replicaCount) {
-        replicaCountsByServerId.merge(selected.serverId(), 1, Integer::sum);
+      pinned.add(selected);
+    }
+    groups.add(pinned);
+    pinned.forEach(member -> countReplicas(member, 1));
+  }
+
+  private List<Integer> pinSpares(List<Member> pinned) {
+    while (pinned.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
+      Member selected = selectAnyMember(pinned);
+      if (selected == null) {
+        break;
       }
       pinned.add(selected);
     }
@@ -115,14 +112,61 @@ final class GroupPlanner {
    * Selects the next candidate among the members that have had its rank least often. Every prefix
    * of the groups is thus balanced, both in copies and in first candidates, which serve the reads.
    */
-  private @Nullable Member takeUnusedMember(int rank, Predicate<Member> isEligible) {
-    List<Member> unused = unusedMembersByRank.get(rank);
+  private @Nullable Member takeUnusedMember(List<Member> pinned) {
+    List<Member> unused = unusedMembersByRank.get(pinned.size());
     if (unused.isEmpty()) {
       unused.addAll(preferredMembers);
     }
-    Member selected = selectLessLoaded(unused, isEligible);
+    Member selected = selectLessLoaded(unused, member -> isSuitable(member, pinned));
     unused.remove(selected);
     return selected;
+  }
+
+  /**
+   * Takes the second candidate of a group of this round that can use an unused member instead.
+   * Otherwise, with one group per server, some server would get three copies and delay every map.
+   */
+  private @Nullable Member exchangeSecondCandidate(List<Member> pinned) {
+    int roundSize = preferredMembers.size() - unusedMembersByRank.get(1).size();
+    for (List<Member> group : groups.subList(groups.size() - roundSize, groups.size())) {
+      if (group.size() == 2 && isSuitable(group.get(1), pinned)) {
+        Member replacement = takeUnusedMember(group.subList(0, 1));
+        if (replacement != null) {
+          countReplicas(replacement, 1);
+          countReplicas(group.get(1), -1);
+          return group.set(1, replacement);
+        }
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Member selectAnyMember(List<Member> pinned) {
+    Predicate<Member> isDistant = member -> isDistant(member, pinned);
+    Predicate<Member> hasOwnDomain =
+        member -> pinned.stream().allMatch(other -> other.domain() != member.domain());
+    Member selected =
+        selectActive(member -> pinned.stream().allMatch(member::isIndependentOf), isDistant);
+    // With two racks, the third candidate shares one. Writers skip it where it does not fit.
+    selected = selected != null ? selected : selectActive(hasOwnDomain, isDistant);
+    return selected != null ? selected : selectLessLoaded(members, hasOwnDomain);
+  }
+
+  private boolean isSuitable(Member member, List<Member> pinned) {
+    return pinned.stream().allMatch(member::isIndependentOf) && isDistant(member, pinned);
+  }
+
+  /**
+   * Upgrades restart the domains in order. If the replicas are many waves apart, one of them
+   * usually keeps a job's blocks in memory until they are read.
+   */
+  private boolean isDistant(Member member, List<Member> pinned) {
+    int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
+    return pinned.stream().allMatch(other -> computeDomainDistance(member, other) >= minDistance);
+  }
+
+  private void countReplicas(Member member, int count) {
+    replicaCountsByServerId.merge(member.serverId(), count, Integer::sum);
   }
 
   /** Returns an eligible active member, if possible one that is preferred and distant. */

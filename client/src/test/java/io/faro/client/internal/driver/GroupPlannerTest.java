@@ -52,7 +52,7 @@ class GroupPlannerTest {
   }
 
   @Test
-  void balancesTheFirstCandidatesOfEveryPlan() {
+  void balancesBothReplicasOfEveryPlan() {
     List<List<Integer>> groups =
         GroupPlanner.planGroups(
             ShuffleSpec.ofMapCount(0, 20_000, 1, Durability.REPLICATED),
@@ -64,8 +64,7 @@ class GroupPlannerTest {
     for (int start = 0; start < groups.size(); start += 400) {
       List<List<Integer>> round = groups.subList(start, start + 400);
       assertThat(round.stream().map(serverIds -> serverIds.get(0))).doesNotHaveDuplicates();
-      assertThat(round.stream().map(serverIds -> serverIds.get(1)).distinct())
-          .hasSizeGreaterThan(380);
+      assertThat(round.stream().map(serverIds -> serverIds.get(1))).doesNotHaveDuplicates();
     }
   }
 
