@@ -1,5 +1,6 @@
 package io.faro.client;
 
+import io.faro.core.placement.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Durability;
@@ -30,6 +31,26 @@ class NetworkFaultTest extends ClientTestBase {
         .forEach(member -> isolateServer(member.serverId()));
 
     await(startAttempt(0, 100), Duration.ofSeconds(3));
+  }
+
+  @Test
+  void detectsUnreachableSparesInParallelWhileManyServersAreLate() {
+    startCluster(8);
+    connectToAllServers();
+    List<Integer> order =
+        CandidateOrder.compute(APPLICATION_ID, handle.getPlacement(0), clusterMap).stream()
+            .map(Member::serverId)
+            .toList();
+    servers.forEach(server -> server.holdsAcknowledgements = true);
+    createHandle(Durability.REPLICATED, List.of(List.of(4, 5), List.of(6, 7)));
+    startAttempt(0, 100);
+    scheduler.runFor(SECOND);
+    servers.forEach(ScriptedServer::releaseHeldAnswers);
+    scheduler.runFor(SECOND);
+    createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 3)));
+    order.subList(0, 6).forEach(this::isolateServer);
+
+    await(startAttempt(1, 100), Duration.ofSeconds(4));
   }
 
   @Test

@@ -29,9 +29,9 @@ public final class ServerWatch {
     link.probeIfDue();
   }
 
-  /** Returns whether a watched server is up, but has not answered recently. */
-  public boolean hasSilentServer() {
-    return links.stream().anyMatch(link -> link.isWritable() && !link.isResponsive());
+  /** Returns whether a watched server is in {@code state}, and has not answered recently. */
+  public boolean hasSilentServer(ServerLink.State state) {
+    return links.stream().anyMatch(link -> link.getState() == state && !link.isResponsive());
   }
 
   public void close() {

@@ -358,11 +358,13 @@ final class Slice {
     addCopy(newCopy(index, copy.sync));
   }
 
-  /** Lets the silence timeouts of several unreachable servers run at the same time. */
+  /**
+   * Lets the silence timeouts of several unreachable servers run at the same time. While many
+   * servers are late, it waits for the first timeout, because the client may be short of CPU.
+   */
   private void watchSparesIfSilent() {
     if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
-        && watch.hasSilentServer()
-        && !sender.isDelayCommon()) {
+        && (sender.isDelayCommon() ? watch.hasSilentServer(ServerLink.State.DOWN) : watch.hasSilentServer(ServerLink.State.UP))) {
       for (int index = 0; index < candidates.getSpareLimit(); index++) {
         watch.add(candidates.getLink(index));
       }
