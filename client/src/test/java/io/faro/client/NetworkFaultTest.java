@@ -1,11 +1,11 @@
 package io.faro.client;
 
-import io.faro.core.placement.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

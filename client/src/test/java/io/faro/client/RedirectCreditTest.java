@@ -31,6 +31,22 @@ class RedirectCreditTest extends ClientTestBase {
   }
 
   @Test
+  void keepsItsTurnWhenEveryCreditTakesSeveralSeconds() {
+    startCluster(3, Durability.DISK);
+    servers.forEach(ScriptedServer::requireCredits);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofSeconds(3));
+
+    for (ScriptedServer server : servers) {
+      server.releaseHeldAnswers();
+      server.requireCredits();
+      scheduler.runFor(Duration.ofSeconds(3));
+    }
+
+    assertThat(commit).isDone();
+  }
+
+  @Test
   void returnsACreditWhoseSliceHasMovedToAnotherServer() {
     startCluster(3);
     getServer(1).requireCredits();

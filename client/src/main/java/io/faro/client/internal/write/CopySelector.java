@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,15 +75,15 @@ final class CopySelector {
   }
 
   /**
-   * Returns the index of a candidate that has none of {@code copies}, and would at once take a copy
+   * Returns the index of a candidate that is not {@code excluded}, and would at once take a copy
    * that has {@code delay}; or {@link #NONE}.
    */
-  int claimReplacement(Delay delay, List<Copy> copies) {
+  int claimReplacement(Delay delay, Predicate<ServerLink> excluded) {
     return claimFirst(
         delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
         acceptsCopy(Delay.NONE)
             .and(candidates::isEligibleSpare)
-            .and(index -> copies.stream().noneMatch(copy -> copy.link == getLink(index)))
+            .and(index -> !excluded.test(getLink(index)))
             .and(index -> !getQueue(index).isCongested())
             .and(this::checkResponsive));
   }

@@ -96,6 +96,9 @@ final class PushQueue {
 
   /** Returns how many bytes may be queued or in flight. Without a valid grant, it is one slice. */
   long getWindowBytes() {
+    if (isCongested()) {
+      return 0;
+    }
     return Math.min(
         sender.getLimit().getServerBytes(), hasGrant() ? grantBytes : sender.getMaxSliceBytes());
   }

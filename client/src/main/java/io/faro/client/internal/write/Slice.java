@@ -340,7 +340,7 @@ final class Slice {
     }
     int index =
         newSelector(copies.stream().filter(this::isTimely).toList())
-            .claimReplacement(delay, copies);
+            .claimReplacement(delay, link -> hasUsed(link, copy.state == State.QUEUED));
     if (index == CopySelector.NONE) {
       return;
     }
@@ -358,13 +358,21 @@ final class Slice {
     addCopy(newCopy(index, copy.sync));
   }
 
+  /** A queued copy does not return to a queue that it left, where it would lose its turn again. */
+  private boolean hasUsed(ServerLink link, boolean includesBypassed) {
+    return copies.stream().anyMatch(copy -> copy.link == link)
+        || (includesBypassed && bypassedQueues.contains(sender.getQueue(link, lostServer)));
+  }
+
   /**
    * Lets the silence timeouts of several unreachable servers run at the same time. While many
    * servers are late, it waits for the first timeout, because the client may be short of CPU.
    */
   private void watchSparesIfSilent() {
     if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
-        && (sender.isDelayCommon() ? watch.hasSilentServer(ServerLink.State.DOWN) : watch.hasSilentServer(ServerLink.State.UP))) {
+        && (sender.isDelayCommon()
+            ? watch.hasSilentServer(ServerLink.State.DOWN)
+            : watch.hasSilentServer(ServerLink.State.UP))) {
       for (int index = 0; index < candidates.getSpareLimit(); index++) {
         watch.add(candidates.getLink(index));
       }
