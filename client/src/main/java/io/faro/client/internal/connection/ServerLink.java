@@ -263,26 +263,10 @@ public final class ServerLink {
       Function<Reply<R>, T> decoder,
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
-    if (connection == null) {
-      payload.release();
-      RpcException failure = new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, lastProblem);
-      context.loop().execute(() -> onFailure.accept(failure));
-      return;
-    }
-    pendingCallCount++;
-    context.runOnCompletion(
-        connection
-            .call(method, request, payload, context.settings().requestTimeout())
-            .thenApply(decoder),
-        (result, failure) -> {
-          pendingCallCount--;
-          if (failure == null) {
-            lastResponseNanos = context.getNanos();
-            onSuccess.accept(result);
-          } else {
-            onFailure.accept(RpcException.from(failure));
-          }
-        });
+    runOnReply(
+        startCall(method, request, payload, context.settings().requestTimeout()).thenApply(decoder),
+        onSuccess,
+        onFailure);
   }
 
   /**
@@ -301,21 +285,14 @@ public final class ServerLink {
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
     CompletableFuture<Reply<R>> reply =
-        connection == null
-            ? CompletableFuture.failedFuture(
-                new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, lastProblem))
-            : connection.call(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME);
+        startCall(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME);
     AtomicBoolean cancelled = new AtomicBoolean();
-    pendingCallCount++;
-    context.runOnCompletion(
+    runOnReply(
         reply.thenApply(decoder),
-        (result, failure) -> {
-          pendingCallCount--;
-          if (failure == null) {
-            lastResponseNanos = context.getNanos();
-            (cancelled.get() ? discard : onSuccess).accept(result);
-          } else if (!cancelled.get()) {
-            onFailure.accept(RpcException.from(failure));
+        result -> (cancelled.get() ? discard : onSuccess).accept(result),
+        failure -> {
+          if (!cancelled.get()) {
+            onFailure.accept(failure);
           }
         });
     return () -> {
@@ -388,6 +365,32 @@ public final class ServerLink {
     closed = true;
     closeConnection();
     setState(State.DOWN, "the connection was closed locally");
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> startCall(
+      Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
+    if (connection != null) {
+      return connection.call(method, request, payload, timeout);
+    }
+    payload.release();
+    return CompletableFuture.failedFuture(
+        new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, lastProblem));
+  }
+
+  private <T> void runOnReply(
+      CompletableFuture<T> reply, Consumer<T> onSuccess, Consumer<RpcException> onFailure) {
+    pendingCallCount++;
+    context.runOnCompletion(
+        reply,
+        (result, failure) -> {
+          pendingCallCount--;
+          if (failure == null) {
+            lastResponseNanos = context.getNanos();
+            onSuccess.accept(result);
+          } else {
+            onFailure.accept(RpcException.from(failure));
+          }
+        });
   }
 
   private void schedulePing() {

@@ -291,7 +291,7 @@ final class PushQueue {
         response.hasGrantBytes() ? response.getGrantBytes() : defaultBytes,
         response.getCongested());
     for (int index : response.getDeletedSliceIndexesList()) {
-      batch.get(index).slice.failAttempt("the shuffle was deleted");
+      batch.get(index).slice.failAttempt(new WriteFailure("the shuffle was deleted", false));
     }
     for (HotGroup hotGroup : response.getHotGroupsList()) {
       batch.get(hotGroup.getSliceIndex()).slice.onHotGroup(hotGroup.getSplitLevel());

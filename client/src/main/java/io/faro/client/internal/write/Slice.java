@@ -1,7 +1,6 @@
 package io.faro.client.internal.write;
 
 import io.faro.client.Replication;
-import io.faro.client.WaitCause;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
@@ -15,7 +14,6 @@ import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,9 +21,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves some blocks of one attempt and one candidate list. They are saved when one server has
- * acknowledged them from disk, or two independent servers from memory while both are alive. Every
- * event ends in {@link #advance}, which makes all decisions. Confined to the client's loop.
+ * Saves some blocks of one attempt and one candidate list, and alone changes their {@link Copy}s.
+ * Every event ends in {@link #advance}, which makes all decisions. Confined to the client's loop.
  */
 final class Slice {
   /** More checksum failures than this are not caused by the network. */
@@ -41,6 +38,7 @@ final class Slice {
   private final long sequence;
   private final long startNanos;
   private final ServerWatch watch;
+  private final SliceWait wait = new SliceWait();
   private final List<Copy> copies = new ArrayList<>(2);
 
   /** The queues that a copy has left because they were late. */
@@ -48,12 +46,9 @@ final class Slice {
 
   private EventLoop.@Nullable Timer timer;
   private long progressNanos;
-  private WaitCause waitCause = WaitCause.PUSH;
 
-  /** The server that caused {@link #waitCause}. */
-  private int delayingServerId;
-
-  private long redirectStartNanos;
+  /** The start of the slice or, once it has lost a server, of its wait for that server. */
+  private long waitStartNanos;
 
   /** Whether a server has failed, which puts the copies ahead of ordinary ones. */
   private boolean lostServer;
@@ -71,6 +66,7 @@ final class Slice {
     this.byteCount = blocks.readableBytes();
     this.sequence = sender.takeSequence();
     this.startNanos = context.getNanos();
+    this.waitStartNanos = startNanos;
     this.progressNanos = Math.max(source.submitNanos, group.getProgressNanos());
     this.watch = new ServerWatch(context, this::advance);
   }
@@ -112,9 +108,8 @@ final class Slice {
     copy.connection = connection;
     copy.sendNanos = context.getNanos();
     copy.sentForForwarding = copy.forwardedCopy != null;
-    if (usesCredit && waitCause == WaitCause.PUSH) {
-      waitCause = WaitCause.FLOW_CONTROL;
-      delayingServerId = copy.link.getServerId();
+    if (usesCredit) {
+      wait.recordCredit(copy.link);
     }
     return blocks.retainedDuplicate();
   }
@@ -161,10 +156,6 @@ final class Slice {
     group.raiseSplitLevel(source.group, splitLevel);
   }
 
-  void failAttempt(String problem) {
-    failAttempt(new WriteFailure(problem, false));
-  }
-
   /** Finishes the slice if it is saved or has failed, and otherwise queues the copies it needs. */
   void advance() {
     if (done) {
@@ -175,7 +166,7 @@ final class Slice {
       return;
     }
     removeLostCopies();
-    if (isSaved()) {
+    if (Copies.isSaved(copies)) {
       finishSaved();
       return;
     }
@@ -212,25 +203,6 @@ final class Slice {
     }
   }
 
-  private boolean isSaved() {
-    for (Copy copy : copies) {
-      if (copy.state == State.ACKNOWLEDGED) {
-        if (copy.sync) {
-          return true;
-        }
-        for (Copy other : copies) {
-          if (other.state == State.ACKNOWLEDGED
-              && other.link.isIndependentOf(copy.link)
-              && copy.isConfirmedFor(other)
-              && other.isConfirmedFor(copy)) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
-  }
-
   private boolean usesDisk() {
     return candidates.getPlacement().durability() == Durability.DISK;
   }
@@ -239,20 +211,8 @@ final class Slice {
     return countMissingCopies(copy -> true);
   }
 
-  /** Returns how many copies are needed in addition to those that match {@code filter}. */
   private int countMissingCopies(Predicate<Copy> filter) {
-    List<Copy> matches = new ArrayList<>(2);
-    for (Copy copy : copies) {
-      if (filter.test(copy)) {
-        if (copy.sync
-            || copy.forwardedCopy != null
-            || matches.stream().anyMatch(other -> other.link.isIndependentOf(copy.link))) {
-          return 0;
-        }
-        matches.add(copy);
-      }
-    }
-    return usesDisk() || !matches.isEmpty() ? 1 : 2;
+    return Copies.countMissing(copies, usesDisk() ? 1 : 2, filter);
   }
 
   private void addMissingCopies() {
@@ -323,7 +283,6 @@ final class Slice {
       addCopy(copy.forwardedCopy);
       copy.forwardedCopy = null;
     }
-    long waitStartNanos = lostServer ? redirectStartNanos : startNanos;
     Delay delay;
     if (copy.state != State.QUEUED) {
       delay = sender.classifyDelay(waitStartNanos, copy.sync);
@@ -351,7 +310,7 @@ final class Slice {
         bypassedQueues.add(copy.queue);
       }
     } else if (sender.tryStartHedge(copy)) {
-      recordRedirect(copy.link, copy.sendNanos);
+      wait.recordRedirect(copy.link, copy.sendNanos);
     } else {
       return;
     }
@@ -433,7 +392,7 @@ final class Slice {
   private void recordAcknowledgement(Copy copy) {
     copy.state = State.ACKNOWLEDGED;
     copy.acknowledgementNanos = copy.link.getLastResponseNanos();
-    delayingServerId = waitCause == WaitCause.PUSH ? copy.link.getServerId() : delayingServerId;
+    wait.recordAcknowledgement(copy.link);
     context
         .listener()
         .onBlocksAcknowledged(
@@ -443,18 +402,11 @@ final class Slice {
             byteCount);
   }
 
-  private void recordRedirect(ServerLink link, long sinceNanos) {
-    if (waitCause != WaitCause.WRITE_REDIRECT) {
-      waitCause = WaitCause.WRITE_REDIRECT;
-      delayingServerId = link.getServerId();
-      redirectStartNanos = sinceNanos;
-    }
-  }
-
   private void recordLostServer(ServerLink link, long sinceNanos) {
-    recordRedirect(link, sinceNanos);
+    wait.recordRedirect(link, sinceNanos);
     if (!lostServer) {
       lostServer = true;
+      waitStartNanos = sinceNanos;
       for (Copy copy : copies) {
         if (copy.state == State.QUEUED) {
           copy.queue.remove(copy);
@@ -478,14 +430,11 @@ final class Slice {
     }
     bypassedQueues.forEach(PushQueue::recordBypass);
     progressNanos = context.getNanos();
-    if (waitCause == WaitCause.WRITE_REDIRECT) {
-      context.metrics().recordWriteRedirect(progressNanos - redirectStartNanos);
-      context.listener().onWriteRedirected(Duration.ofNanos(progressNanos - redirectStartNanos));
-    }
+    wait.reportSaved(context);
     finish();
   }
 
-  private void failAttempt(WriteFailure failure) {
+  void failAttempt(WriteFailure failure) {
     if (!done) {
       source.attempt.fail(failure);
       finish();
@@ -501,6 +450,6 @@ final class Slice {
     }
     copies.forEach(copy -> copy.queue.remove(copy));
     group.removeSlice(this);
-    source.releaseBlocks(waitCause, delayingServerId);
+    source.releaseBlocks(wait.getCause(), wait.getServerId());
   }
 }
