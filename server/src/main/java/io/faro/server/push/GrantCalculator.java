@@ -11,6 +11,12 @@ import java.util.Map;
  * the server could have taken. Thread-safe.
  */
 final class GrantCalculator {
+  /**
+   * Writers that arrive one after another get 1/2, 1/3 and so on of the space, which sums to 8 for
+   * several thousand of them.
+   */
+  static final int SPACE_DIVISOR = 8;
+
   /** In the order of the latest grant. */
   private final Map<Long, Long> grantNanosBySessionId = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -21,6 +27,6 @@ final class GrantCalculator {
     while (nowNanos - grantNanos.next() > Limits.GRANT_LIFETIME.toNanos()) {
       grantNanos.remove();
     }
-    return spaceBytes / (grantNanosBySessionId.size() + 1);
+    return spaceBytes / SPACE_DIVISOR / (grantNanosBySessionId.size() + 1);
   }
 }

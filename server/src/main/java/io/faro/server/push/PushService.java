@@ -204,14 +204,16 @@ public final class PushService {
         admission.getAdmissibleBytes(request.getApplicationId(), getKind(request));
     long spaceBytes =
         request.getSync()
-            ? Math.min(admissibleBytes, store.getStatistics().diskBytesPerSecond())
+            ? Math.min(
+                admissibleBytes,
+                GrantCalculator.SPACE_DIVISOR * store.getStatistics().diskBytesPerSecond())
             : admissibleBytes;
     long grantBytes =
         grants.computeGrant(call.getSession().getId(), spaceBytes, platform.getNanoTime());
     response
         .setGrantBytes(grantBytes)
         .setCongested(admissibleBytes <= 2L * pushBytes)
-        .setFilling(grantBytes < Limits.MAX_PUSH_BYTES);
+        .setFilling(grantBytes < Limits.MAX_PUSH_BYTES / GrantCalculator.SPACE_DIVISOR);
   }
 
   private synchronized void startPush() {

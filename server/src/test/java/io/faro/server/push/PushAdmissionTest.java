@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -150,10 +151,18 @@ class PushAdmissionTest {
   void dividesGrantsAmongTheRecentConnections() {
     GrantCalculator grants = new GrantCalculator();
 
-    assertThat(grants.computeGrant(1, 900, 0)).isEqualTo(450);
-    assertThat(grants.computeGrant(2, 900, 1)).isEqualTo(300);
-    assertThat(grants.computeGrant(1, 900, 2)).isEqualTo(300);
-    assertThat(grants.computeGrant(1, 900, Limits.GRANT_LIFETIME.toNanos() + 2)).isEqualTo(450);
+    assertThat(grants.computeGrant(1, 8 * 900, 0)).isEqualTo(450);
+    assertThat(grants.computeGrant(2, 8 * 900, 1)).isEqualTo(300);
+    assertThat(grants.computeGrant(1, 8 * 900, 2)).isEqualTo(300);
+    assertThat(grants.computeGrant(1, 8 * 900, Limits.GRANT_LIFETIME.toNanos() + 2)).isEqualTo(450);
+  }
+
+  @Test
+  void grantsThousandsOfArrivingWritersNoMoreThanTheSpace() {
+    GrantCalculator grants = new GrantCalculator();
+
+    assertThat(LongStream.range(0, 3000).map(id -> grants.computeGrant(id, 1 << 30, 0)).sum())
+        .isLessThanOrEqualTo(1 << 30);
   }
 
   private void fillBuffer(long... applicationIds) {
