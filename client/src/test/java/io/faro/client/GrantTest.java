@@ -2,9 +2,11 @@ package io.faro.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.Durability;
 import io.faro.transport.proto.PushResponse;
 import io.faro.transport.proto.PushSlice;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -38,6 +40,24 @@ class GrantTest extends ClientTestBase {
 
     scheduler.runFor(Duration.ofSeconds(10));
     assertThat(measureUnacknowledgedBytes(20)).isBetween(1L, (long) MAX_PUSH_BYTES);
+  }
+
+  @Test
+  void assignsTwoSlicesToFullServersHoweverManyGroupsShareThem() {
+    startCluster(3);
+    servers.forEach(ScriptedServer::admitOnlyRedirectedPushes);
+    List<CompletableFuture<MapCommit>> backlog = new ArrayList<>();
+    for (int attemptId = 0; attemptId < 6; attemptId++) {
+      createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 100 + attemptId)));
+      backlog.add(startAttempt(attemptId, 600));
+    }
+    scheduler.runFor(Duration.ofMillis(400));
+
+    getServer(1).drain();
+    scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(getPushedBytes(2)).isBetween(1L, (long) MAX_PUSH_BYTES);
+    assertThat(backlog).noneMatch(CompletableFuture::isDone);
   }
 
   @Test

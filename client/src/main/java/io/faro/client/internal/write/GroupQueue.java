@@ -1,6 +1,7 @@
 package io.faro.client.internal.write;
 
 import io.faro.client.internal.connection.CandidateList;
+import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,9 +14,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The unsaved blocks of one candidate list. It always has one slice in progress, and more while the
- * windows of its servers have room. The other blocks are pending: they have no server, so a stop
- * does not redirect them. Confined to the client's loop.
+ * The unsaved blocks of one candidate list. It starts slices while the windows of its servers have
+ * room. The other blocks are pending: they have no server, so a stop does not redirect them.
+ * Confined to the client's loop.
  */
 final class GroupQueue {
   private final Pusher pusher;
@@ -27,9 +28,6 @@ final class GroupQueue {
       new LinkedHashMap<>();
 
   private final Set<Slice> slices = new LinkedHashSet<>();
-
-  /** Its servers are expected to get the next slice too. */
-  private @Nullable Slice latestSlice;
 
   private long progressNanos;
 
@@ -43,7 +41,7 @@ final class GroupQueue {
     return candidates;
   }
 
-  /** Returns the latest progress of a finished slice, which also counts for the pending blocks. */
+  /** Returns when its slices, or the servers that it waits for, last made progress. */
   long getProgressNanos() {
     return progressNanos;
   }
@@ -57,27 +55,38 @@ final class GroupQueue {
     scheduleAssignment();
   }
 
-  /** Starts the next slice if there is room for it, and returns whether it did. */
-  boolean startSlice() {
+  /** Returns whether blocks wait for room, and none is in progress. */
+  boolean isBlocked() {
+    return slices.isEmpty() && !pendingBuffers.isEmpty();
+  }
+
+  /** Starts the next slice and returns it, if there is room for it or {@code ignoresWindows}. */
+  @Nullable Slice startSlice(boolean ignoresWindows) {
     if (pendingBuffers.isEmpty()) {
-      return false;
+      return null;
     }
-    List<PushQueue> queues = latestSlice == null ? List.of() : latestSlice.listQueues();
-    boolean hasRoom = !queues.isEmpty();
-    long maxBytes = Math.min(sender.getMaxSliceBytes(), sender.getLimit().getServerBytes());
+    List<PushQueue> queues = listExpectedQueues();
+    if (queues.isEmpty() && !slices.isEmpty()) {
+      return null;
+    }
+    long maxBytes = sender.getMaxSliceBytes();
     for (PushQueue queue : queues) {
-      hasRoom &= queue.hasRoom() && !queue.isForRedirects();
+      if (!ignoresWindows && !queue.requestRoom(this)) {
+        return null;
+      }
       maxBytes = Math.min(maxBytes, queue.getWindowBytes());
-    }
-    if (!hasRoom && !slices.isEmpty()) {
-      return false;
     }
     Iterator<ArrayDeque<SealedBuffer>> iterator = pendingBuffers.values().iterator();
     ArrayDeque<SealedBuffer> buffers = iterator.next();
     iterator.remove();
     SealedBuffer buffer = buffers.getFirst();
     Slice slice =
-        new Slice(this, sender, buffer, (int) Math.max(maxBytes, sender.getLimit().getMinBytes()));
+        new Slice(
+            this,
+            sender,
+            buffer,
+            (int) Math.max(maxBytes, sender.getLimit().getMinBytes()),
+            queues);
     if (!buffer.hasBlocks()) {
       buffers.removeFirst();
     }
@@ -85,21 +94,23 @@ final class GroupQueue {
       pendingBuffers.put(buffer.attempt, buffers);
     }
     slices.add(slice);
-    latestSlice = slice;
     slice.advance();
-    return true;
+    scheduleAssignment();
+    return slice;
   }
 
-  void scheduleAssignment() {
-    if (!pendingBuffers.isEmpty()) {
-      pusher.scheduleAssignment(this);
-    }
+  /**
+   * A server's window may have room. The server last acknowledged at {@code acknowledgementNanos}.
+   */
+  void onRoom(long acknowledgementNanos) {
+    progressNanos = Math.max(progressNanos, acknowledgementNanos);
+    scheduleAssignment();
   }
 
   void removeSlice(Slice slice) {
     slices.remove(slice);
     progressNanos = Math.max(progressNanos, slice.getProgressNanos());
-    pusher.scheduleAssignment(this);
+    scheduleAssignment();
   }
 
   /** Removes and returns the pending buffers of {@code group}, which is a level 0 placement. */
@@ -109,7 +120,7 @@ final class GroupQueue {
       buffers.removeIf(buffer -> buffer.group.equals(group) && taken.add(buffer));
     }
     if (pendingBuffers.values().removeIf(ArrayDeque::isEmpty)) {
-      pusher.scheduleAssignment(this);
+      scheduleAssignment();
     }
     return taken;
   }
@@ -119,7 +130,7 @@ final class GroupQueue {
     ArrayDeque<SealedBuffer> buffers = pendingBuffers.remove(attempt);
     if (buffers != null) {
       buffers.forEach(SealedBuffer::dropBlocks);
-      pusher.scheduleAssignment(this);
+      scheduleAssignment();
     }
     slices.stream().filter(slice -> slice.belongsTo(attempt)).toList().forEach(Slice::advance);
   }
@@ -131,5 +142,29 @@ final class GroupQueue {
 
   void raiseSplitLevel(GroupPlacement group, int splitLevel) {
     pusher.raiseSplitLevel(group, splitLevel);
+  }
+
+  private void scheduleAssignment() {
+    pusher.scheduleAssignment(this);
+  }
+
+  /** Returns the queues that the next slice will probably use. The slice makes the selection. */
+  private List<PushQueue> listExpectedQueues() {
+    int copyCount = candidates.getPlacement().durability() == Durability.DISK ? 1 : 2;
+    List<PushQueue> queues = new ArrayList<>(copyCount);
+    addQueues(queues, copyCount, candidates.getPrimaryCount(), Delay.NONE);
+    addQueues(queues, copyCount, candidates.getSpareLimit(), Delay.LATE);
+    return queues;
+  }
+
+  private void addQueues(List<PushQueue> queues, int copyCount, int depth, Delay maxDelay) {
+    for (int index = 0; index < depth && queues.size() < copyCount; index++) {
+      PushQueue queue = sender.getQueue(candidates.getLink(index), false);
+      if (!queue.getLink().hasFailed()
+          && queue.getDelay().isAtMost(maxDelay)
+          && !queues.contains(queue)) {
+        queues.add(queue);
+      }
+    }
   }
 }

@@ -19,7 +19,9 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +47,12 @@ final class PushQueue {
               .thenComparing(copy -> copy.sync));
 
   private final ArrayDeque<Push> pushes = new ArrayDeque<>();
+  private final Set<GroupQueue> waitingGroups = new LinkedHashSet<>();
   private long queuedBytes;
-  private long inFlightBytes;
+
+  /** The bytes of the slices that are meant for this server, until it acknowledges them. */
+  private long assignedBytes;
+
   private long grantBytes;
   private boolean congested;
   private long grantNanos;
@@ -94,7 +100,7 @@ final class PushQueue {
     return acknowledgementNanos;
   }
 
-  /** Returns how many bytes may be queued or in flight. Without a valid grant, it is one slice. */
+  /** Returns how many bytes may be assigned. Without a valid grant, it is one slice. */
   long getWindowBytes() {
     if (isCongested()) {
       return 0;
@@ -103,8 +109,27 @@ final class PushQueue {
         sender.getLimit().getServerBytes(), hasGrant() ? grantBytes : sender.getMaxSliceBytes());
   }
 
-  boolean hasRoom() {
-    return queuedBytes + inFlightBytes < getWindowBytes();
+  /** Returns whether a slice may be assigned. If not, {@code group} is woken when one may. */
+  boolean requestRoom(GroupQueue group) {
+    if (assignedBytes == 0 || assignedBytes < getWindowBytes()) {
+      return true;
+    }
+    waitingGroups.add(group);
+    return false;
+  }
+
+  void assignBytes(int byteCount) {
+    assignedBytes += byteCount;
+  }
+
+  void releaseBytes(int byteCount) {
+    assignedBytes -= byteCount;
+    wakeGroups();
+  }
+
+  void wakeGroups() {
+    waitingGroups.forEach(group -> group.onRoom(acknowledgementNanos));
+    waitingGroups.clear();
   }
 
   /** Returns whether the next push needs a credit. */
@@ -253,7 +278,6 @@ final class PushQueue {
     ByteBuf payload = Unpooled.wrappedBuffer(parts);
     Push push = sender.startPush(payload.readableBytes(), request.getSync());
     pushes.add(push);
-    inFlightBytes += push.byteCount;
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, push.byteCount);
     link.call(
         Methods.PUSH,
@@ -277,7 +301,6 @@ final class PushQueue {
 
   private void finishPush(Push push, boolean acknowledged) {
     pushes.remove(push);
-    inFlightBytes -= push.byteCount;
     sender.finishPush(push, acknowledged);
     sender.scheduleSend(this);
   }

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the sealed buffers of all attempts of one application. A buffer waits in a {@link
@@ -23,6 +24,12 @@ public final class Pusher {
 
   /** The queues that may be able to start a slice. They take turns. */
   private final Set<GroupQueue> readyQueues = new LinkedHashSet<>();
+
+  /** The queues that wait for room and have no slice in progress, in the order of their waits. */
+  private final Set<GroupQueue> blockedQueues = new LinkedHashSet<>();
+
+  /** One slice may exceed the windows, because two of them might never have room at once. */
+  private @Nullable Slice extraSlice;
 
   private boolean assignmentScheduled;
 
@@ -80,13 +87,29 @@ public final class Pusher {
   /** A queue that starts a slice, or whose slice ends, joins {@link #readyQueues} again. */
   private void assignSlices() {
     while (!readyQueues.isEmpty()) {
-      Iterator<GroupQueue> iterator = readyQueues.iterator();
-      GroupQueue queue = iterator.next();
-      iterator.remove();
-      if (!queue.startSlice() && queue.isEmpty()) {
+      GroupQueue queue = takeFirst(readyQueues);
+      queue.startSlice(false);
+      if (queue.isBlocked()) {
+        blockedQueues.add(queue);
+      } else {
+        blockedQueues.remove(queue);
+      }
+      if (queue.isEmpty()) {
         queuesByPlacement.remove(queue.getCandidates().getPlacement(), queue);
+      }
+      if (readyQueues.isEmpty()
+          && !blockedQueues.isEmpty()
+          && (extraSlice == null || extraSlice.isDone())) {
+        extraSlice = takeFirst(blockedQueues).startSlice(true);
       }
     }
     assignmentScheduled = false;
+  }
+
+  private static GroupQueue takeFirst(Set<GroupQueue> queues) {
+    Iterator<GroupQueue> iterator = queues.iterator();
+    GroupQueue queue = iterator.next();
+    iterator.remove();
+    return queue;
   }
 }

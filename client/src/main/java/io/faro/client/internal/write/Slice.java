@@ -41,6 +41,9 @@ final class Slice {
   private final SliceWait wait = new SliceWait();
   private final List<Copy> copies = new ArrayList<>(2);
 
+  /** The queues in whose windows the slice counts. */
+  private final List<PushQueue> chargedQueues;
+
   /** The queues that a copy has left because they were late. */
   private final List<PushQueue> bypassedQueues = new ArrayList<>(0);
 
@@ -56,7 +59,12 @@ final class Slice {
   private int corruptPushCount;
   private boolean done;
 
-  Slice(GroupQueue group, PushSender sender, SealedBuffer source, int maxBytes) {
+  Slice(
+      GroupQueue group,
+      PushSender sender,
+      SealedBuffer source,
+      int maxBytes,
+      List<PushQueue> expectedQueues) {
     this.group = group;
     this.sender = sender;
     this.context = sender.getServers().getContext();
@@ -69,6 +77,8 @@ final class Slice {
     this.waitStartNanos = startNanos;
     this.progressNanos = Math.max(source.submitNanos, group.getProgressNanos());
     this.watch = new ServerWatch(context, this::advance);
+    this.chargedQueues = new ArrayList<>(expectedQueues);
+    chargedQueues.forEach(queue -> queue.assignBytes(byteCount));
   }
 
   int getByteCount() {
@@ -87,11 +97,8 @@ final class Slice {
     return progressNanos;
   }
 
-  /** Returns the queues of the copies, or none while a copy has no server. */
-  List<PushQueue> listQueues() {
-    return countMissingCopies() > 0 && !done
-        ? List.of()
-        : copies.stream().map(copy -> copy.queue).toList();
+  boolean isDone() {
+    return done;
   }
 
   PushSlice toMessage(Copy copy) {
@@ -176,11 +183,14 @@ final class Slice {
     if (context.hasElapsed(startNanos, ServerLink.CONNECT_WAIT) || copies.isEmpty()) {
       replaceLateCopies();
       watchSparesIfSilent();
+      // The groups that wait for a late server may have another.
+      chargedQueues.stream()
+          .filter(queue -> queue.getDelay() != Delay.NONE)
+          .forEach(PushQueue::wakeGroups);
       checkTimeout();
     }
     if (!done) {
       scheduleTimer();
-      group.scheduleAssignment();
     }
   }
 
@@ -393,6 +403,10 @@ final class Slice {
     copy.state = State.ACKNOWLEDGED;
     copy.acknowledgementNanos = copy.link.getLastResponseNanos();
     wait.recordAcknowledgement(copy.link);
+    PushQueue queue = sender.getQueue(copy.link, false);
+    if (chargedQueues.remove(queue)) {
+      queue.releaseBytes(byteCount);
+    }
     context
         .listener()
         .onBlocksAcknowledged(
@@ -449,6 +463,8 @@ final class Slice {
       timer.cancel();
     }
     copies.forEach(copy -> copy.queue.remove(copy));
+    chargedQueues.forEach(queue -> queue.releaseBytes(byteCount));
+    chargedQueues.clear();
     group.removeSlice(this);
     source.releaseBlocks(wait.getCause(), wait.getServerId());
   }
