@@ -85,7 +85,7 @@ public final class ClientOptions {
           "request-timeout",
           Values.newDurationParser("1s", "1d"),
           "30s",
-          "How long a push or a call to a coordinator may take. A push is then retried; the write continues.");
+          "How long one request may take. For a read, it is the time without progress, and at least 25s. A request to a server is then retried; the read or write continues.");
 
   public static final Option<Integer> IO_THREADS =
       new Option<>(

@@ -171,6 +171,20 @@ class ClientReadTest extends ClientTestBase {
   }
 
   @Test
+  void timesOutWhileNoReplicaEverAnswers() {
+    startCluster(4);
+    commitAttempt(0, 1000);
+    getServer(1).holdsReads = true;
+    getServer(2).holdsReads = true;
+
+    startRead(client);
+    scheduler.runFor(Duration.ofSeconds(121));
+
+    assertThat(client.getStatistics().maxReadWait())
+        .isBetween(Duration.ofSeconds(119), Duration.ofSeconds(120));
+  }
+
+  @Test
   void timesOutWhileTheDisksOfBothReplicasHang() {
     startCluster(4);
     commitAttempt(0, 1000);

@@ -30,23 +30,29 @@ class ReadQueueTest extends ClientTestBase {
   }
 
   @Test
-  void timesOutOnceTheDiskHangs() {
+  void timesOutOnceTheQueueStops() {
     List<RecordedRead> reads = startQueuedReads(Durability.DISK);
     advanceQueues(Duration.ofSeconds(130));
 
-    getServer(1).hangDisk();
     scheduler.runFor(Duration.ofSeconds(122));
 
     reads.forEach(read -> awaitFailure(read.result, Duration.ZERO, DataUnavailableException.class));
   }
 
   @Test
-  void timesOutAtAServerThatNeverAnswers() {
-    startCluster(3, Durability.DISK);
-    commitAttempt(0, 2000);
-    getServer(1).holdsReads = true;
+  void waitsInAQueueThatAdvancesRarely() {
+    List<RecordedRead> reads = startQueuedReads(Durability.DISK);
+    getServer(2).releaseHeldAnswers();
+    getServer(3).releaseHeldAnswers();
+    for (int step = 0; step < 30; step++) {
+      scheduler.runFor(Duration.ofSeconds(20));
+      getServer(1).advanceReadQueue();
+    }
 
-    awaitFailure(startRead(client).result, Duration.ofMinutes(61), DataUnavailableException.class);
+    getServer(1).releaseHeldAnswers();
+
+    reads.forEach(read -> assertComplete(read, Duration.ofSeconds(5)));
+    assertThat(client.getStatistics().maxReadWait()).isZero();
   }
 
   private List<RecordedRead> startQueuedReads(Durability durability) {

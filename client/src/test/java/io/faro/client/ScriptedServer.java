@@ -34,6 +34,7 @@ import io.faro.transport.rpc.PayloadReceiver;
 import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcServer;
 import io.faro.transport.rpc.RpcService;
+import io.faro.transport.rpc.Session;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -41,7 +42,9 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -78,6 +81,7 @@ final class ScriptedServer {
   KeyRing keyRing;
 
   private final ClientTestBase cluster;
+  private final Set<Session> readerSessions = new LinkedHashSet<>();
   private SimulatedProcess process;
   private RpcServer rpcServer;
   private ServerPhase phase;
@@ -200,10 +204,11 @@ final class ScriptedServer {
         });
   }
 
-  /** Answers the oldest held request. */
+  /** Answers the oldest held request, and tells the other readers. */
   void advanceReadQueue() {
     if (!heldAnswers.isEmpty()) {
       heldAnswers.remove(0).run();
+      readerSessions.forEach(Session::reportProgress);
     }
   }
 
@@ -246,6 +251,7 @@ final class ScriptedServer {
   }
 
   private void answerRead(Call<?, ?> call, boolean isHeld, Runnable read) {
+    readerSessions.add(call.getSession());
     answer(
         isHeld,
         () -> {

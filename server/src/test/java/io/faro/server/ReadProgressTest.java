@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The progress frames without which a client of 0.1.0 times out in a long queue. */
+/** The progress frames without which a read times out in a long queue. */
 class ReadProgressTest extends ClusterFixture {
   /** Three times the buffer, so that the first half is only on disk. */
   private static final int BLOCK_COUNT = 200;
@@ -42,7 +42,7 @@ class ReadProgressTest extends ClusterFixture {
   }
 
   @Test
-  void reportsProgressToAQueuedReadOnlyIfItAcceptsIt() {
+  void reportsProgressToQueuedReadsOfRangesAndToThoseThatAcceptIt() {
     Runnable endDelay = cluster.getFiles(1).delayReads(Duration.ofSeconds(2));
     for (int attemptId = 2; attemptId < BLOCK_COUNT / 2; attemptId++) {
       startRead(otherReader, attemptId, true, TestClient.TIMEOUT);
@@ -54,7 +54,18 @@ class ReadProgressTest extends ClusterFixture {
     CompletableFuture<LocateResponse> acceptingRead =
         startRead(cluster.connect(1, acceptingCounter), 0, true, TestClient.TIMEOUT);
 
-    waitUntil(() -> acceptingCounter.frameCount.get() >= 3);
+    ProgressCounter rangeCounter = new ProgressCounter();
+    TestClient rangeReader = cluster.connect(1, rangeCounter);
+    LocateRequest rangeRequest =
+        rangeReader
+            .newLocate()
+            .setAttempts(ByteString.copyFrom(AttemptSet.of(2).encode()))
+            .setMaxInlineBytes(TestClient.BLOCK_BYTES)
+            .setMaxRangeBytes(1)
+            .build();
+    rangeReader.connection().call(Methods.LOCATE, rangeRequest, TestClient.TIMEOUT);
+
+    waitUntil(() -> acceptingCounter.frameCount.get() >= 3 && rangeCounter.frameCount.get() >= 3);
     endDelay.run();
 
     assertThat(otherCounter.frameCount).hasValue(0);

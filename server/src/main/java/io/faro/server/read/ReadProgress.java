@@ -7,8 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Tells the readers of 0.1.0, whose requests time out, that the server still completes reads, so
- * that they do not take an overloaded server for an unavailable one. Thread-safe.
+ * Tells the readers of long-queued requests that the server still completes reads, so that they can
+ * tell an overloaded server from a stuck one. Thread-safe.
  */
 public final class ReadProgress {
   public static final Duration REPORT_INTERVAL = Duration.ofMillis(500);

@@ -51,6 +51,7 @@ public final class ReadService {
   private final Executor indexExecutor;
   private final RangeReader rangeReader;
   private final ReadProgress progress;
+  private volatile long lastDiskReadBytes;
 
   public ReadService(
       Platform platform,
@@ -88,11 +89,13 @@ public final class ReadService {
           query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
           () -> store.locate(query, control).thenApply(ReadService::toPerBlockReply));
     } else {
-      endCall(
+      trackRead(
           call,
-          control.memoryOnly()
-              ? locateInMemory(call, query, control)
-              : locateOnDisk(call, query, control));
+          progress.addRead(call.getSession(), true),
+          () ->
+              control.memoryOnly()
+                  ? locateInMemory(call, query, control)
+                  : locateOnDisk(call, query, control));
     }
   }
 
@@ -105,12 +108,17 @@ public final class ReadService {
         new LocateQuery(shuffle, ranges.toPartitionRanges(), ranges.toAttemptSet(), 0, 0);
     ReadControl control = new ReadControl(request.getFailOnStall(), false, call::isCancelled);
     long diskBytes = request.getExpectsCached() ? 0 : request.getMaxBytes();
-    endCall(
+    trackRead(
         call,
-        admission.runAndRespond(
-            call,
-            newDemand(call, shuffle, request.getMaxBytes(), diskBytes, 0),
-            () -> rangeReader.fetch(query, control, filter).thenApply(ReadService::toFetchReply)));
+        progress.addRead(call.getSession(), true),
+        () ->
+            admission.runAndRespond(
+                call,
+                newDemand(call, shuffle, request.getMaxBytes(), diskBytes, 0),
+                () ->
+                    rangeReader
+                        .fetch(query, control, filter)
+                        .thenApply(ReadService::toFetchReply)));
   }
 
   public void fetch(Call<FetchRequest, FetchResponse> call) {
@@ -142,8 +150,13 @@ public final class ReadService {
                     ignored -> new Reply<>(Empty.getDefaultInstance(), Unpooled.EMPTY_BUFFER)));
   }
 
-  /** Reads from memory still complete while a disk hangs, which is no progress for the others. */
+  /** On a slow disk, parts of reads count as progress. While a disk may be hung, nothing does. */
   public void reportProgress() {
+    long diskReadBytes = store.getStatistics().diskReadBytes();
+    if (diskReadBytes != lastDiskReadBytes) {
+      lastDiskReadBytes = diskReadBytes;
+      progress.recordCompletion();
+    }
     if (!store.hasSuspectedDisk()) {
       progress.reportProgress();
     }
@@ -248,24 +261,27 @@ public final class ReadService {
             maxResponseBytes,
             call.getRequest().getSerializedSize(),
             () -> !call.isCancelled() && pendingRead.isAwaited());
-    endCall(
-        call,
-        admission
-            .runAndRespond(call, demand, read)
-            .whenComplete((ignored, failure) -> progress.removeRead(pendingRead)));
+    trackRead(call, pendingRead, () -> admission.runAndRespond(call, demand, read));
   }
 
-  private void endCall(Call<?, ?> call, CompletableFuture<Void> responded) {
-    responded.whenComplete(
-        (ignored, failure) -> {
-          if (failure == null) {
-            progress.recordCompletion();
-          } else if (call.isCancelled()) {
-            call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "cancelled"));
-          } else {
-            call.fail(Failures.toRpcException(failure));
-          }
-        });
+  /** {@code read} answers the call, unless it fails. */
+  private void trackRead(
+      Call<?, ?> call,
+      ReadProgress.PendingRead pendingRead,
+      Supplier<CompletableFuture<Void>> read) {
+    CompletableFuture.completedFuture(read)
+        .thenCompose(Supplier::get)
+        .whenComplete(
+            (ignored, failure) -> {
+              progress.removeRead(pendingRead);
+              if (failure == null) {
+                progress.recordCompletion();
+              } else if (call.isCancelled()) {
+                call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "cancelled"));
+              } else {
+                call.fail(Failures.toRpcException(failure));
+              }
+            });
   }
 
   private ShuffleKey authorizeRead(Call<?, ?> call, long applicationId, int shuffleId) {

@@ -32,7 +32,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
   private static final Frame KEEPALIVE = new Frame(Frame.KEEPALIVE, 0, 0, new byte[0], 0);
 
-  /** A keepalive which tells a client of 0.1.0 that a request is in a queue that advances. */
+  /** A keepalive which also says that a request is in a queue that advances. */
   static final Frame PROGRESS = new Frame(Frame.KEEPALIVE, 1, 0, new byte[0], 0);
 
   /** The protocol of one end. */
@@ -50,6 +50,9 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
     /** Called when the peer no longer needs the response to {@code requestId}. */
     default void onCancel(int requestId) {}
+
+    /** Called when the peer reports that its queue advances, or a frame is arriving slowly. */
+    default void onProgress() {}
 
     /** Called once. {@code localFailure} is the error of this process that ended the connection. */
     void onClosed(String reason, @Nullable Error localFailure);
@@ -163,6 +166,8 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     }
     if (frame.methodId() == Frame.CANCEL_METHOD_ID) {
       endpoint.onCancel(frame.requestId());
+    } else if (frame.methodId() == PROGRESS.methodId()) {
+      endpoint.onProgress();
     }
     return null;
   }
@@ -185,6 +190,9 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
     Duration frameTimeout = endpoint.getFrameTimeout();
     silentTickCount = isBusy() ? silentTickCount + 1 : 0;
     partialFrameTickCount = decoder.hasPartialFrame() ? partialFrameTickCount + 1 : 0;
+    if (partialFrameTickCount > 1 && silentTickCount == 1) {
+      endpoint.onProgress();
+    }
     if (!isBusy()) {
       stopTicking();
     } else if (TICK_INTERVAL.multipliedBy(silentTickCount).compareTo(silenceTimeout) >= 0) {

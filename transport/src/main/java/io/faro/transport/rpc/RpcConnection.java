@@ -57,6 +57,7 @@ public final class RpcConnection {
   private byte @Nullable [] expectedProof;
   private volatile Welcome welcome = Welcome.getDefaultInstance();
   private volatile long lastUseNanos;
+  private volatile long lastProgressNanos;
 
   RpcConnection(
       RpcClient client,
@@ -70,6 +71,7 @@ public final class RpcConnection {
     this.listener = listener;
     this.opened = opened;
     this.lastUseNanos = platform.getNanoTime();
+    this.lastProgressNanos = lastUseNanos;
     this.connection = new FramedConnection(stream, client.network().getAllocator(), new Endpoint());
   }
 
@@ -114,7 +116,26 @@ public final class RpcConnection {
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
-    PendingCall<R> call = new PendingCall<>(method, timeout, platform.getNanoTime());
+    return startCall(
+        new PendingCall<>(method, timeout, false, platform.getNanoTime()), request, payload);
+  }
+
+  /** As {@link #call}, but each sign of progress restarts {@code stallTimeout}. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> callQueued(
+      Method<Q, R> method, Q request, Duration stallTimeout) {
+    return startCall(
+        new PendingCall<>(method, stallTimeout, true, platform.getNanoTime()),
+        request,
+        Unpooled.EMPTY_BUFFER);
+  }
+
+  /** Returns the time since the peer reported that its queue advances, or sent a frame slowly. */
+  public long getNanosSinceProgress() {
+    return platform.getNanoTime() - lastProgressNanos;
+  }
+
+  private <R extends MessageLite> CompletableFuture<Reply<R>> startCall(
+      PendingCall<R> call, MessageLite request, ByteBuf payload) {
     byte[] header = request.toByteArray();
     if (isOpen()) {
       connection.execute(() -> sendRequest(call, header, payload));
@@ -262,9 +283,12 @@ public final class RpcConnection {
     final Method<?, R> method;
     final Duration timeout;
     final CompletableFuture<Reply<R>> result = new CompletableFuture<>();
-    final long deadlineNanos;
+    final boolean restartsOnProgress;
+    long deadlineNanos;
 
-    PendingCall(Method<?, R> method, Duration timeout, long startNanos) {
+    PendingCall(
+        Method<?, R> method, Duration timeout, boolean restartsOnProgress, long startNanos) {
+      this.restartsOnProgress = restartsOnProgress;
       this.method = method;
       this.timeout = timeout;
       this.deadlineNanos = startNanos + timeout.toNanos();
@@ -304,6 +328,16 @@ public final class RpcConnection {
     @Override
     public boolean isBusy() {
       return !opened.isDone() || !pendingCalls.isEmpty();
+    }
+
+    @Override
+    public void onProgress() {
+      lastProgressNanos = platform.getNanoTime();
+      for (PendingCall<?> call : pendingCalls.values()) {
+        if (call.restartsOnProgress) {
+          call.deadlineNanos = lastProgressNanos + call.timeout.toNanos();
+        }
+      }
     }
 
     @Override

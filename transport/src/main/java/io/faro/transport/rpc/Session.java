@@ -96,7 +96,7 @@ public final class Session {
             });
   }
 
-  /** Suspends the timeouts of the calls of a client of 0.1.0 for 2 s. */
+  /** Tells the peer that its reads are in a queue that advances. */
   public void reportProgress() {
     stream.getLoop().execute(() -> connection.send(FramedConnection.PROGRESS));
   }

@@ -18,7 +18,9 @@ import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -63,7 +65,10 @@ public final class ServerLink {
   private static final Duration SLOW_READ_PENALTY = Duration.ofSeconds(10);
 
   /** Bounds the wait for a server that sends keepalives but never answers. */
-  public static final Duration MAX_QUEUE_TIME = Duration.ofHours(1);
+  private static final Duration MAX_QUEUE_TIME = Duration.ofHours(1);
+
+  /** Above the 20 s in which a disk that is not hung completes an operation. */
+  private static final Duration MIN_STALL_TIMEOUT = Duration.ofSeconds(25);
 
   private final ClientContext context;
   private final ServerTable table;
@@ -147,6 +152,11 @@ public final class ServerLink {
 
   public boolean isReportedDead() {
     return member.status() == Member.Status.DEAD;
+  }
+
+  /** Returns when the server last showed that queued reads advance. */
+  public long getLastProgressNanos() {
+    return connection == null ? 0 : context.getNanos() - connection.getNanosSinceProgress();
   }
 
   public long getLastResponseNanos() {
@@ -247,7 +257,11 @@ public final class ServerLink {
   /** Calls a method that has no payload, and that the server may queue. */
   public <Q extends MessageLite, R extends MessageLite> void callWithoutTimeout(
       Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
-    callCancellably(method, request, ServerLink::discardPayload, reply -> {}, onSuccess, onFailure);
+    runOnReply(
+        startCall(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME)
+            .thenApply(ServerLink::discardPayload),
+        onSuccess,
+        onFailure);
   }
 
   /**
@@ -270,9 +284,9 @@ public final class ServerLink {
   }
 
   /**
-   * Calls a method that the server may queue for as long as the connection is alive, and returns
-   * the action that cancels the call. Unless that runs first, one of the callbacks runs in a later
-   * task of the loop.
+   * Calls a method that the server may queue for as long as it shows progress, and returns the
+   * action that cancels the call. Unless that runs first, one of the callbacks runs in a later task
+   * of the loop.
    *
    * @param decoder runs on the I/O thread, and takes ownership of the reply's payload
    * @param discard gets a decoded reply of a cancelled call
@@ -284,8 +298,12 @@ public final class ServerLink {
       Consumer<T> discard,
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
+    Duration stallTimeout =
+        Collections.max(List.of(context.settings().requestTimeout(), MIN_STALL_TIMEOUT));
     CompletableFuture<Reply<R>> reply =
-        startCall(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME);
+        connection == null
+            ? startCall(method, request, Unpooled.EMPTY_BUFFER, stallTimeout)
+            : connection.callQueued(method, request, stallTimeout);
     AtomicBoolean cancelled = new AtomicBoolean();
     runOnReply(
         reply.thenApply(decoder),

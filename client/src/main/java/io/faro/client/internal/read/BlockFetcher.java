@@ -10,7 +10,6 @@ import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockRanges;
 import io.faro.transport.rpc.RpcException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -34,9 +33,6 @@ final class BlockFetcher {
     void onFetched(int serverId, int byteCount, int duplicateCount);
 
     void onSlowServer(int serverId);
-
-    /** Called when a server lacks blocks that it has listed, as after the hang of a disk. */
-    void onRequestFailed(long startNanos, Duration detectionTime);
   }
 
   /** Blocks of one window that were located on one server, and the requests for them. */
@@ -112,14 +108,16 @@ final class BlockFetcher {
         });
   }
 
-  /** Returns whether a request for blocks of {@code window} waits at an available server. */
-  boolean isQueued(Window window) {
-    return transfers.stream()
-        .filter(transfer -> transfer.window == window)
-        .map(transfer -> transfer.original != null ? transfer.original : transfer.hedge)
-        .anyMatch(
-            fetch ->
-                fetch != null && context.hasElapsed(fetch.startNanos, WaitBudget.MIN_QUEUE_TIME));
+  /** Returns the last progress of a server at which a request for {@code window} is queued. */
+  long getProgressNanos(@Nullable Window window) {
+    long progressNanos = WaitBudget.NOT_QUEUED;
+    for (Transfer transfer : transfers) {
+      RangeFetch fetch = transfer.original != null ? transfer.original : transfer.hedge;
+      if (transfer.window == window && fetch != null) {
+        progressNanos = Math.max(progressNanos, fetch.link.getLastProgressNanos());
+      }
+    }
+    return progressNanos;
   }
 
   /** Starts the hedges that are due. Called periodically. */
@@ -257,7 +255,6 @@ final class BlockFetcher {
       context.metrics().add(ClientMetrics.Counter.CORRUPT_BLOCKS, 1);
       newFetch(transfer, fetch.link).reportCorruption();
     }
-    listener.onRequestFailed(fetch.startNanos, WaitBudget.HANG_DETECTION_TIME);
     transfer.window.forEachRange(
         transfer.slots,
         (stream, start, end) ->
@@ -270,7 +267,7 @@ final class BlockFetcher {
     removeFetch(transfer, fetch, true);
     if (isOriginal) {
       table.removeServer(fetch.link.getServerId());
-      locator.recordFailure(fetch.link, fetch.startNanos, failure);
+      locator.recordFailure(fetch.link, failure);
     }
     if (transfer.original == null && transfer.hedge == null) {
       returnToSearch(transfer);

@@ -48,9 +48,6 @@ final class BlockLocator implements LocateCall.Listener {
     /** Called for a server that the search waits for or passes over. */
     default void onSlowServer(int serverId) {}
 
-    /** Called before {@link #onDelayed} for a request that was sent at {@code startNanos}. */
-    default void onRequestFailed(long startNanos, Duration detectionTime) {}
-
     void onLost();
 
     void onFailed(FaroException failure);
@@ -123,10 +120,9 @@ final class BlockLocator implements LocateCall.Listener {
   }
 
   /** Records that a request to {@code link} failed, so that other servers are asked first. */
-  void recordFailure(ServerLink link, long startNanos, RpcException failure) {
+  void recordFailure(ServerLink link, RpcException failure) {
     lastProblem = link + ": " + failure.getMessage();
     listener.onSlowServer(link.getServerId());
-    listener.onRequestFailed(startNanos, WaitBudget.getDetectionTime(failure));
     history.recordFailure(link.getServerId());
     if (ServerLink.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));
@@ -160,13 +156,13 @@ final class BlockLocator implements LocateCall.Listener {
     return delayed;
   }
 
-  /** Returns whether the search waits in the queue of a server to which the blocks were written. */
-  boolean isQueuedAtHolder() {
+  /** Returns the last progress of a holder at which the search is queued. */
+  long getProgressNanos() {
     return history.getPendingCalls().stream()
-        .anyMatch(
-            call ->
-                call.query.asksHolder
-                    && context.hasElapsed(call.startNanos, WaitBudget.MIN_QUEUE_TIME));
+        .filter(call -> call.query.asksHolder)
+        .mapToLong(call -> call.link.getLastProgressNanos())
+        .max()
+        .orElse(WaitBudget.NOT_QUEUED);
   }
 
   String getLastProblem() {
@@ -207,7 +203,7 @@ final class BlockLocator implements LocateCall.Listener {
   @Override
   public void onFailure(LocateCall call, RpcException failure) {
     removeCall(call, true);
-    recordFailure(call.link, call.startNanos, failure);
+    recordFailure(call.link, failure);
     advanceSearch();
   }
 
@@ -231,7 +227,7 @@ final class BlockLocator implements LocateCall.Listener {
   private boolean isOverdue(LocateCall call) {
     return call.query.asksHolder
         ? hedging.isOverdue(context.getNanos() - call.startNanos)
-        : context.hasElapsed(call.startNanos, WaitBudget.MIN_QUEUE_TIME);
+        : !hedging.isFast(context.getNanos() - call.startNanos);
   }
 
   /** Sends requests, waits or ends the pass. Returns false if it only extended the search. */
@@ -355,10 +351,8 @@ final class BlockLocator implements LocateCall.Listener {
   private void recordUnavailableDisk(LocateCall call) {
     failedPassCount = 0;
     rejections.clearOmittedBlocks();
-    listener.onRequestFailed(call.startNanos, WaitBudget.HANG_DETECTION_TIME);
     recordFailure(
         call.link,
-        call.startNanos,
         new RpcException(
             ErrorCode.ERROR_CODE_UNAVAILABLE, "it has a failed, hung or missing disk"));
   }

@@ -11,7 +11,6 @@ import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Limits;
 import io.faro.core.runtime.EventLoop;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -129,11 +128,6 @@ final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener 
   }
 
   @Override
-  public void onRequestFailed(long startNanos, Duration detectionTime) {
-    waitBudget.chargeFailedRequest(startNanos, detectionTime);
-  }
-
-  @Override
   public void onLost() {
     int[] streams = table.listIncompleteStreams();
     onFailed(
@@ -202,8 +196,7 @@ final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener 
   private void onTick() {
     fetcher.hedgeSlowRequests();
     Window window = windows.peek();
-    waitBudget.addSample(
-        locator.isQueuedAtHolder() || (window != null && fetcher.isQueued(window)));
+    waitBudget.addSample(Math.max(locator.getProgressNanos(), fetcher.getProgressNanos(window)));
     if (locator.isDelayed()) {
       waitBudget.markDelayed();
     }

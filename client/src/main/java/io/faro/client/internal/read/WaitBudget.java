@@ -3,12 +3,9 @@ package io.faro.client.internal.read;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.WaitCause;
 import io.faro.client.internal.connection.ClientContext;
-import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.WaitRecorder;
 import io.faro.core.Durability;
-import io.faro.transport.proto.ErrorCode;
-import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -17,20 +14,18 @@ import java.util.function.LongSupplier;
  * client's loop.
  *
  * <p>A wait counts once a needed block has no location on an available server. It then counts in
- * full, except for the time in which the needed blocks were queued at a server that holds them.
+ * full, except for the time in which a server that holds the needed blocks showed that their queue
+ * advances. That time is credited afterwards, at each sign of progress.
  */
 final class WaitBudget {
   /** The start time of a wait while the caller does not wait. */
   static final long NO_WAIT = 0;
 
-  /** A request is queued once it has taken this long. */
-  static final Duration MIN_QUEUE_TIME = Duration.ofMillis(500);
+  /** The progress time of a read that has no queued request. */
+  static final long NOT_QUEUED = -1;
 
-  /** The longest time that it takes to detect a silent server or a stalled disk. */
-  private static final Duration FAILURE_DETECTION_TIME = Duration.ofMillis(2500);
-
-  /** The same for a hung disk, after which a server answers without its blocks. */
-  static final Duration HANG_DETECTION_TIME = Duration.ofSeconds(21);
+  /** A server reports progress for up to this long after it has ceased, so this much counts. */
+  private static final long MAX_FALSE_PROGRESS_NANOS = Duration.ofSeconds(5).toNanos();
 
   /** Keeps a late check from exceeding the timeout, and gives a last failover its chance. */
   private static final long MARGIN_NANOS = 2 * BlockLocator.TICK_INTERVAL.toNanos();
@@ -48,8 +43,8 @@ final class WaitBudget {
 
   // Of the current wait.
   private long delayStartNanos = NO_WAIT;
-  private long queuedNanos;
-  private long consecutiveQueuedNanos;
+  private long creditedNanos;
+  private long uncreditedNanos;
   private int slowServerId;
 
   /** {@code waitStartNanos} tells since when the caller waits, or returns {@link #NO_WAIT}. */
@@ -58,12 +53,6 @@ final class WaitBudget {
     this.recorder = servers.getWaitRecorder();
     this.handle = handle;
     this.waitStartNanos = waitStartNanos;
-  }
-
-  static Duration getDetectionTime(RpcException failure) {
-    return failure.getCode() == ErrorCode.ERROR_CODE_TIMEOUT
-        ? ServerLink.MAX_QUEUE_TIME
-        : FAILURE_DETECTION_TIME;
   }
 
   Duration getUsedTime() {
@@ -77,7 +66,6 @@ final class WaitBudget {
 
   boolean isExpired() {
     return delayStartNanos != NO_WAIT
-        && consecutiveQueuedNanos == 0
         && getRemainingNanos() <= MARGIN_NANOS
         && context.getNanos() - delayStartNanos >= MARGIN_NANOS;
   }
@@ -92,26 +80,20 @@ final class WaitBudget {
     }
   }
 
-  /** Records the state of the needed blocks since the previous sample. */
-  void addSample(boolean queued) {
+  /** {@code progressNanos} is the last progress of a queued request, or {@link #NOT_QUEUED}. */
+  void addSample(long progressNanos) {
     long nowNanos = context.getNanos();
     long startNanos = waitStartNanos.getAsLong();
-    if (queued && startNanos != NO_WAIT) {
-      long sampleNanos = nowNanos - Math.max(startNanos, lastSampleNanos);
-      queuedNanos += sampleNanos;
-      consecutiveQueuedNanos += sampleNanos;
+    if (progressNanos == NOT_QUEUED || startNanos == NO_WAIT) {
+      uncreditedNanos = 0;
     } else {
-      consecutiveQueuedNanos = 0;
+      uncreditedNanos += nowNanos - Math.max(startNanos, lastSampleNanos);
+      if (progressNanos >= lastSampleNanos) {
+        creditedNanos += uncreditedNanos;
+        uncreditedNanos = 0;
+      }
     }
     lastSampleNanos = nowNanos;
-  }
-
-  /** Counts up to {@code detectionTime} of a failed request, in which it only seemed queued. */
-  void chargeFailedRequest(long startNanos, Duration detectionTime) {
-    if (context.hasElapsed(startNanos, MIN_QUEUE_TIME)) {
-      queuedNanos -= Math.min(consecutiveQueuedNanos, detectionTime.toNanos());
-      consecutiveQueuedNanos = 0;
-    }
   }
 
   /** Attributes the current wait to {@code serverId}, unless another server has delayed it. */
@@ -135,8 +117,8 @@ final class WaitBudget {
       }
     }
     delayStartNanos = NO_WAIT;
-    queuedNanos = 0;
-    consecutiveQueuedNanos = 0;
+    creditedNanos = 0;
+    uncreditedNanos = 0;
     slowServerId = 0;
   }
 
@@ -153,6 +135,7 @@ final class WaitBudget {
   }
 
   private long getChargedNanos() {
+    long queuedNanos = Math.max(0, creditedNanos - MAX_FALSE_PROGRESS_NANOS);
     return delayStartNanos == NO_WAIT || !isWaiting()
         ? 0
         : Math.max(0, context.getNanos() - waitStartNanos.getAsLong() - queuedNanos);
