@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -150,7 +151,12 @@ class DistributionIT {
       assertThat(supervisor.waitFor()).isZero();
       assertThat(PidFile.findOwner(directory.resolve("server/node.pid"))).isEmpty();
 
-      // As after a reboot, the old version's supervisor starts the new version.
+      // As after a power loss, the old version's supervisor starts the new version, whose class
+      // archive is truncated.
+      Path archive = findCachedArchive("99.0.0").orElseThrow();
+      byte[] content = Files.readAllBytes(archive);
+      Files.delete(archive);
+      Files.write(archive, Arrays.copyOf(content, content.length / 2));
       Files.delete(directory.resolve("server/ready-version"));
       startScript(superviseServer);
       await().until(() -> Files.exists(directory.resolve("server/ready-version")));

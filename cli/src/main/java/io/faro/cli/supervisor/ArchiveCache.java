@@ -82,13 +82,28 @@ final class ArchiveCache {
     try {
       Path file = getArchivePath(version);
       if (Files.exists(file)) {
-        // With the checksum verified, a JVM ignores an archive that a power loss has torn.
+        // With the checksum verified, a JVM ignores an archive with damaged content.
         options.addAll(List.of("-XX:SharedArchiveFile=" + file, "-XX:+VerifySharedSpaces"));
       }
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Starting version {} without a cached class archive: {}", version, e.toString());
     }
     return options;
+  }
+
+  /**
+   * Deletes the archives, since a truncated one crashes the JVM before it verifies the checksum.
+   */
+  void deleteArchives() {
+    try {
+      if (Files.isDirectory(directory)) {
+        for (Path file : listFiles(directory)) {
+          Files.deleteIfExists(file);
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot delete the class archives in {}: {}", directory, e.toString());
+    }
   }
 
   private void runUpdates() {

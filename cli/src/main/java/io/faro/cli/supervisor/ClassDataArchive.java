@@ -2,6 +2,7 @@ package io.faro.cli.supervisor;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -62,6 +63,10 @@ public final class ClassDataArchive {
           "-Xshare:dump",
           "-XX:SharedClassListFile=" + classListFile,
           "-XX:SharedArchiveFile=" + newFile);
+      // A JVM crashes on an archive that a power loss has truncated.
+      try (FileChannel channel = FileChannel.open(newFile)) {
+        channel.force(true);
+      }
       Files.move(newFile, file, StandardCopyOption.ATOMIC_MOVE);
     } finally {
       Files.deleteIfExists(newFile);

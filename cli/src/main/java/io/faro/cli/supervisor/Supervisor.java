@@ -222,6 +222,9 @@ public final class Supervisor {
     LOG.info("{}: process {} exited with code {}", state.path(), running.pid(), exitCode);
     boolean failed = exitCode != NodeLifecycle.EXIT_STOPPED;
     boolean startFailed = failed && !state.exists(READY_VERSION);
+    if (startFailed) {
+      archiveCache.deleteArchives();
+    }
     versionSelector.recordExit(exitCode, state.exists(READY_VERSION));
     if (failed && versionSelector.isOnTrial()) {
       versionSelector.recordTrialFailure();
