@@ -106,5 +106,5 @@ seconds include its final flush.
 
 The plan was three runs each on an unsaturated machine, and that was not achieved. Besides other work, Celeborn's 20
 workers used about 7 cores and Faro's 20 servers 1 to 4 in spot samples. The 312 s is a stall and its backlog, not a
-typical delay, and the 26 s includes CPU starvation. The 5.8 s that the documentation cites is one earlier run of tuned
+typical delay, and the 26 s includes CPU starvation. The 5.8 s that an earlier version of the documentation cited is one earlier run of tuned
 Celeborn with 20 workers and 600 other Spark jobs at light load.

@@ -3,7 +3,7 @@
 ## Problem
 
 The cluster map carried upgrade domains only, and the first 20 servers get one domain each. With three racks of at most 20
-servers, a review killed one rack and 17 of 20 shuffles lost data. With 400 servers in 10 racks, 6 to 11% of the groups had
+servers, a test killed one rack and 17 of 20 shuffles lost data. With 400 servers in 10 racks, 6 to 11% of the groups had
 both copies in one rack. The simulation declared no racks, so it could not notice.
 
 ## Options

@@ -109,7 +109,7 @@ Three scenarios assumed one machine:
   redirect 1.5 s, with a read wait of 7.3 s and a group on 4 servers. One application can no longer fill more than 90% of a
   buffer, so the filler now has 300. That version ran only on one machine.
 
-The auditor checked the last two changes and found them as strict. Spark, with 1,200 task slots, ran through a whole
+An independent audit checked the last two changes and found them as strict. Spark, with 1,200 task slots, ran through a whole
 upgrade with 90 s restarts. One server's machine was lost, unplanned, in its last waves, and no job failed.
 
 ## 401 servers with full buffers (527a760)
@@ -171,7 +171,7 @@ reads, and no change in Faro, the longest read wait fell from 5,272 to 681 ms in
 | A thread for each job | It would change the history of every ordinary seed. |
 | **One job thread for each 7 servers** | Chosen. A thread has as many jobs as in the largest ordinary cluster. |
 
-This replaces part of a failing test, so the auditor checked it, and accepted it. The limit, checker, arrivals and release are
+This replaces part of a failing test, so an independent audit checked it, and accepted it. The limit, checker, arrivals and release are
 unchanged, and a wait still includes the job thread's queue. Seeds 1 to 400 with 3 to 7 servers have the same trace hashes as
 before. A client mutated to start one job's reads 5,001 ms late fails at 1,000 servers, for that job only. Above 7 servers,
 every seed is now another history, so the evidence for the cause is the control, and not that seeds 31 and 37 pass.

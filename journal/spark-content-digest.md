@@ -35,7 +35,7 @@ The digest is the sum of one mixed hash per record and partition.
 | Java | The bytes refer to earlier records, and `hashCode` may be an identity hash. Numbers, strings, byte arrays and pairs are hashed directly; other objects are serialized again. |
 | PySpark | The pickle's opcodes are run on hashes, which gives one hash per row |
 
-Map CPU in ns per record, 2 million records into 200 partitions, Spark 3.5.5 on a busy machine; median (range) of nine
+Map CPU in ns per record, 2 million records into 200 partitions, from the tasks' `executorCpuTime`, Spark 3.5.5 on a busy machine; median (range) of nine
 alternating runs:
 
 | Records | Without | With |

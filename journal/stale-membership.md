@@ -17,7 +17,7 @@ joins.
 
 ## Cached names
 
-A JVM caches a resolved name for 30 s. With replaced pods, a review measured reads of 23 s during a rolling restart, and 0.4 s with a
+A JVM caches a resolved name for 30 s. With replaced pods, a test measured reads of 23 s during a rolling restart, and 0.4 s with a
 cache of 2 s. A library cannot change that cache for its host JVM.
 
 | Option | Problem |

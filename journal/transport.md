@@ -61,14 +61,14 @@ now forwards only on open connections.
 ## TLS in a new JVM
 
 With TLS, `faults` broke the 5 s limits in the first seconds of a cluster. The JDK's AES-GCM uses the CPU's instructions only once
-C2 has compiled it, and the auditor measured it as 30 times slower until then. The test was
+C2 has compiled it, and an audit measured it as 30 times slower until then. The test was
 `faults --seed 9202 --kinds full_disk --duration 15s --spark-jobs 3 --spark-master 'local-cluster[2,2,2048]'` with TLS, on 4 cores.
 
 | Option | Longest delay of a replicated job during a fault | Verdict |
 |---|---|---|
 | The JDK's provider | 8.9, 12.0, 9.6 s | Now the fallback |
-| A cipher warm-up at the start (the auditor's runs) | 3.1, 8.5, 7.6 s | Not enough |
-| `CompileThresholdScaling` for the JDK's ciphers (the auditor's run) | 2.6 s | Faro does not set an executor's JVM options |
+| A cipher warm-up at the start (runs of the audit) | 3.1, 8.5, 7.6 s | Not enough |
+| `CompileThresholdScaling` for the JDK's ciphers (one run of the audit) | 2.6 s | Faro does not set an executor's JVM options |
 | **BoringSSL** | 1.1, 0.7, 1.0 s, alternating with the first row; 0.6 s in the final build | Chosen. Outside faults, the longest wait was 2.4 s. |
 
 `throughput --servers 3 --buffer-size 1g --size 1g --maps 32 --partitions 64 --warm-up-runs 5 --runs 3` ran alternately on
