@@ -30,3 +30,17 @@ runs each, on JDK 17 and a shared 32-core machine with a load average of 70 to 9
 - **Load Micrometer at the first scrape**, not at the start.
 - **A class data archive** (`-XX:ArchiveClassesAtExit`, then `-XX:SharedArchiveFile`) halves the CPU time
   of a start. It is a JVM option, so it belongs to the launcher.
+
+## A shorter start
+
+With the buffer handed over, the other copy is usually on disk, so the time without reads now costs jobs. A log of class loads showed:
+
+- The training run's server had no identity, so its warm-up was refused, and the archive lacked the push and read paths.
+- Warm-up rounds 2 to 8 took about 25 ms each on a busy machine and loaded almost no class. Two rounds remain, and the transport's part starts
+  during recovery. The read of a recovered block is gone, because it could wait a second for a disk.
+- A Protobuf map field in the registration loaded the descriptors, for about 75 ms. It is now a repeated message.
+
+Together, on an idle 32-core machine with an empty store, nine starts each: start to open port fell from 0.72 s (0.66 to 0.78) to
+0.53 s (0.48 to 0.62). The changes were not timed separately. The first read after a planned restart with 10 million blocks
+(`faro-bench recovery`) fell less, from 0.99 s (0.92 to 1.09) to 0.92 s (0.81 to 0.97), where the ranges overlap. What remains is mostly the start of the
+JVM, Logback and Netty.
