@@ -64,6 +64,10 @@ final class PushAdmission {
   private final LongUnaryOperator dirtyBytesByApplication;
   private final long reserveBytes;
   private final Map<FlowKey, Flow> flows = new HashMap<>();
+
+  /** A request that expires and is repeated keeps its position. Emptied with the queue. */
+  private final Map<FlowKey, Long> expiredTags = new HashMap<>();
+
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(
           Comparator.comparing((Waiter waiter) -> !waiter.isRedirect())
@@ -128,14 +132,19 @@ final class PushAdmission {
     }
     flows.put(key, flow);
     flow.waiterCount++;
-    flow.lastFinishTag =
-        Math.max(flow.lastFinishTag, kind == Kind.REDIRECT ? redirectTag : ordinaryTag) + byteCount;
+    Long expiredTag = expiredTags.remove(key);
+    long finishTag =
+        expiredTag != null
+            ? expiredTag
+            : Math.max(flow.lastFinishTag, kind == Kind.REDIRECT ? redirectTag : ordinaryTag)
+                + byteCount;
+    flow.lastFinishTag = Math.max(flow.lastFinishTag, finishTag);
     Waiter waiter =
         new Waiter(
             key,
             applicationId,
             byteCount,
-            flow.lastFinishTag,
+            finishTag,
             ++lastSequence,
             isNeeded,
             new CompletableFuture<>());
@@ -218,9 +227,9 @@ final class PushAdmission {
     waiters.remove();
     removeFromFlow(waiter);
     if (waiter.isRedirect()) {
-      redirectTag = waiter.finishTag;
+      redirectTag = Math.max(redirectTag, waiter.finishTag);
     } else {
-      ordinaryTag = waiter.finishTag;
+      ordinaryTag = Math.max(ordinaryTag, waiter.finishTag);
     }
     return waiter;
   }
@@ -228,8 +237,12 @@ final class PushAdmission {
   private void failWaiters(boolean all, RpcException failure) {
     List<Waiter> removed = new ArrayList<>();
     synchronized (this) {
+      if (waiters.isEmpty() || expiredTags.size() > MAX_WAITER_COUNT) {
+        expiredTags.clear();
+      }
       waiters.removeIf(waiter -> (all || !waiter.isNeeded.getAsBoolean()) && removed.add(waiter));
       removed.forEach(this::removeFromFlow);
+      removed.forEach(waiter -> expiredTags.merge(waiter.key, waiter.finishTag, Math::min));
     }
     removed.forEach(waiter -> waiter.result.completeExceptionally(failure));
   }

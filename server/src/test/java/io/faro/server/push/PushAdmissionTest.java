@@ -119,6 +119,23 @@ class PushAdmissionTest {
   }
 
   @Test
+  void keepsThePositionOfALargeRequestThatExpiresAndIsRepeated() {
+    fillBuffer(1, 2);
+    for (int index = 0; index < 100; index++) {
+      request(1, 5, Kind.ORDINARY);
+    }
+    CompletableFuture<Reservation> large = new CompletableFuture<>();
+
+    for (int round = 0; round < 10 && (round == 0 || large.isCompletedExceptionally()); round++) {
+      large = admission.reserve(2, 50, Kind.ORDINARY, () -> false);
+      flush(20);
+      admission.expireWaiters();
+    }
+
+    assertThat(large).isCompleted();
+  }
+
+  @Test
   void failsOnlyTheRequestsThatAreNoLongerNeeded() {
     fillBuffer(1);
     CompletableFuture<Reservation> abandoned = admission.reserve(1, 1, Kind.ORDINARY, () -> false);
