@@ -51,6 +51,7 @@ public final class WideReducer {
   /** It gives runs of 8 MiB, which is one partition's part of a run on a full-size server. */
   private static final String BUFFER_SIZE = "512m";
 
+  @SuppressWarnings("ArrayRecordComponent") // Boxed hints would count as the reducer's heap.
   private record Shuffle(ShuffleHandle handle, int[] locationHints) {}
 
   private record Read(
