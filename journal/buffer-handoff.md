@@ -52,7 +52,7 @@ Without huge pages, unmapping delays the exit by 0.05 to 0.1 s for each GB, so t
 
 A full 100 GB buffer was not measured: its fill did not finish within the 200 s that it was given. A sparse file of 100 GiB, with a
 manifest of all 1.6 million pages, raised the store's start from 0.16 s to 0.45 s on a busy machine. Verification would take 8 to 13 s
-(extrapolated). [cache-policy.md](cache-policy.md) has the cache's effect on jobs.
+(extrapolated).
 
 ## Checks
 

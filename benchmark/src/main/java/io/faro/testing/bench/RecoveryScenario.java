@@ -45,7 +45,7 @@ public final class RecoveryScenario extends Scenario {
   @Option(
       names = "--groups",
       description =
-          "The partition groups. With more than one, maps run one at a time, so each writes one run to each group: 400 groups make a million runs.")
+          "The partition groups. With more than one, maps run one at a time, so each writes one run to each group: 400 groups make a million runs. Only 10 partitions are then read.")
   private int groupCount = 1;
 
   @Override
@@ -69,15 +69,29 @@ public final class RecoveryScenario extends Scenario {
       report
           .put("crash_recovery_s", measureRestart(server, Nodes::kill, inspector, job))
           .expectAtMost(3);
-      report.addJobs(List.of(job.measureRead().join()));
+      checkBlocks(job, report);
       report
           .put("planned_recovery_s", measureRestart(server, Nodes::terminate, inspector, job))
           .expectAtMost(1.5);
-      report.addJobs(List.of(job.measureRead().join()));
+      checkBlocks(job, report);
       AtomicLong blockCount = new AtomicLong();
       inspector.listBlocks(
           server.getAddress(), job.getHandle(), page -> blockCount.addAndGet(page.size()));
       report.put("blocks", blockCount.get()).expectAtLeast(10_000_000);
+    }
+  }
+
+  /** With many groups each block is a disk read of its own, so only a sample is read. */
+  private void checkBlocks(ShuffleJob job, Report report) {
+    if (groupCount == 1) {
+      report.addJobs(List.of(job.measureRead().join()));
+      return;
+    }
+    for (int partition = 0; partition < PARTITION_COUNT; partition += PARTITION_COUNT / 10) {
+      job.readMapRange(partition, 0, mapCount).join();
+    }
+    if (job.getOutcome().wrongAnswerCount() > 0) {
+      report.addBrokenPromise("right answers after a restart");
     }
   }
 
