@@ -14,8 +14,12 @@ final class SendLimit {
   /** The minimum is 32 KiB by default, which takes 0.1 s at the slowest link that was measured. */
   private static final int MIN_LIMIT_DIVISOR = 8;
 
+  /** A connection that opens on a saturated link may carry only 100 kbit/s at first. */
+  private static final int FIRST_SERVER_BYTES = 32 << 10;
+
   private final long minLimitBytes;
   private long limitBytes;
+  private long timelyBytes;
 
   SendLimit(long initialBytes) {
     this.limitBytes = initialBytes;
@@ -30,9 +34,12 @@ final class SendLimit {
     return minLimitBytes;
   }
 
-  /** Returns the part that one server may take, which is all that two copies leave to each. */
+  /**
+   * Returns the part that one server may take: the half that two copies leave to each, once as much
+   * has been acknowledged within {@link #TARGET_LATENCY}.
+   */
   long getServerBytes() {
-    return limitBytes / 2;
+    return Math.min(limitBytes / 2, FIRST_SERVER_BYTES + timelyBytes);
   }
 
   /**
@@ -42,7 +49,8 @@ final class SendLimit {
    */
   void recordAcknowledgement(long byteCount, long latencyNanos, long inFlightBytes) {
     double factor = Math.min(2, (double) TARGET_LATENCY.toNanos() / Math.max(1, latencyNanos));
-    if (factor < 1 || 2 * inFlightBytes >= getServerBytes()) {
+    timelyBytes += factor < 1 ? 0 : byteCount;
+    if (factor < 1 || 4 * inFlightBytes >= limitBytes) {
       limitBytes = Math.max(minLimitBytes, limitBytes + (long) (byteCount * (factor - 1)));
     }
   }
