@@ -46,8 +46,9 @@ final class CopySelector {
    * is known to be unavailable or overdue, which keeps a group on three servers.
    *
    * @param awaitsRechecks whether to wait for the recheck of a server that was down
+   * @param awaitsSpares whether to wait for the connections of servers beyond the primaries
    */
-  int claimCandidate(boolean awaitsRechecks) {
+  int claimCandidate(boolean awaitsRechecks, boolean awaitsSpares) {
     int primaryCount = candidates.getPrimaryCount();
     IntPredicate isUndecided =
         index ->
@@ -71,7 +72,7 @@ final class CopySelector {
     if (index == NONE) {
       index = claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE).or(isOpening));
     }
-    return index == NONE ? claimFirst(candidates.size(), isUndecided) : index;
+    return index == NONE && awaitsSpares ? claimFirst(candidates.size(), isUndecided) : index;
   }
 
   /**

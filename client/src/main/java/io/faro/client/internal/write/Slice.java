@@ -230,9 +230,12 @@ final class Slice {
     boolean sync = usesDisk();
     // After two ping intervals, the watch has renewed all evidence.
     boolean awaitsRechecks = !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
+    // After two silence timeouts, a single copy on disk must follow to meet the limit of 5 s.
+    boolean awaitsSpares =
+        !context.hasElapsed(startNanos, RpcConnection.SILENCE_TIMEOUT.multipliedBy(2));
     List<Copy> newCopies = new ArrayList<>(2);
     for (int count = countMissingCopies(); count > 0; count--) {
-      int index = selector.claimCandidate(awaitsRechecks);
+      int index = selector.claimCandidate(awaitsRechecks, awaitsSpares);
       if (index == CopySelector.NONE) {
         // At most one domain is available, so one of its servers must acknowledge from disk.
         index = sync ? CopySelector.NONE : selector.findAnyCandidate();
@@ -334,17 +337,23 @@ final class Slice {
   }
 
   /**
-   * Lets the silence timeouts of several unreachable servers run at the same time. While many
-   * servers are late, it waits for the first timeout, because the client may be short of CPU.
+   * Lets the silence timeouts of several unreachable servers run at the same time: those of the
+   * spares when one server is silent, and those of all servers if the next is silent too, as when a
+   * rack fails. While many servers are late, the client may be short of CPU, so only the latter.
    */
   private void watchSparesIfSilent() {
-    if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
-        && (sender.isDelayCommon()
-            ? watch.hasSilentServer(ServerLink.State.DOWN)
-            : watch.hasSilentServer(ServerLink.State.UP))) {
-      for (int index = 0; index < candidates.getSpareLimit(); index++) {
-        watch.add(candidates.getLink(index));
-      }
+    if (!context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)) {
+      return;
+    }
+    boolean silent = watch.hasSilentServer(ServerLink.State.UP);
+    int depth = silent && !sender.isDelayCommon() ? candidates.getSpareLimit() : 0;
+    if ((silent || countMissingCopies() > 0)
+        && lostServer
+        && watch.hasSilentServer(ServerLink.State.DOWN)) {
+      depth = candidates.size();
+    }
+    for (int index = 0; index < depth; index++) {
+      watch.add(candidates.getLink(index));
     }
   }
 
