@@ -48,3 +48,43 @@ of 18 minutes. A run passes if it exits with 0. Commands are arguments of `bin/f
 | Spark 3.5 and 4 answer correctly, and recompute only after a loss | Spark manual | `faults-spark*`, `compatibility` |
 | Adjacent versions work together, and a rollback keeps the data | Upgrade manual | `compatibility` |
 | No application or cluster reaches another's data; Spark's fallback and digest | Guarantees, Spark manual | No history covers them: review, and the integration tests |
+
+## Review
+
+Reading the read path, the write path, the surviving buffer, repair, deletions, upgrades and the Spark driver found no path to a wrong byte, a
+false acknowledgement or a deletion on missing information. Both violations below were found through changed tests, not by the runs.
+
+| Violation | Evidence | Cause | State |
+|---|---|---|---|
+| **A read waited for an hour** at a connected server whose queue did not advance. The limit is 120 s. | The removed `timesOutWhileNoReplicaEverAnswers`: 3,601 s with either durability on `65d9d14` | Every pending request counted as an advancing queue. The two tests of that case had been replaced by a detected disk hang and a limit of 61 minutes. | Fixed in `bc6065f`: 120 s. Both tests are restored. |
+| **After a rack's power loss, writes took up to 8.6 s.** The limit of 5 s is not restricted to one server. | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` on `a977921`, with the fault's impact set back to `MASKED`: 19 seeds failed, with 28 slow writes in 1,511 faults | Silence timeouts run in sequence: 1.5 s on the open connection, then 2.5 s for a handshake with further candidates. `294aa07` had turned the fault into an outage after it failed. | V2_STATE |
+
+Two risks were not reproduced:
+
+- A Spark shuffle that has fallen back has no digest. If it loses all its outputs while its nondeterministic input in Faro is recomputed, a job
+  that has delivered results is not aborted. Spark's built-in shuffle has the same defect.
+- Repair lists a group's blocks by partition range. With several group plans in one shuffle, it also copies the blocks of overlapping groups,
+  which costs bandwidth.
+
+| Changed test or checker | As strict? |
+|---|---|
+| The history checker, its limits, and the scenarios `overload`, `slow-restart`, `split-storm` | Unchanged. Attempts now select different group plans, which is stricter. The wire check does not know racks. |
+| `faults` and the simulation | Stricter: faults of the buffer handoff and of membership, and a count of the copies after each repair. A seed now draws other faults. Disk bit flips delete the surviving buffer first, so the damage is still read. |
+| The simulation's `rack-power-loss`, which is new | **Weaker than it was written:** see above |
+| `timesOutWhileNoReplicaEverAnswers`, `timesOutOnceTheQueueStops` | **Weaker** until `bc6065f`, and as before since |
+| `movesAnOverdueRedirectBeyondThePinnedServers` | **Weaker:** 100 bytes for each partition instead of 300, with which it fails. Only one slice gets the priority of a redirect. |
+| `full-buffer` | Its code is unchanged, but **the load is weaker:** it reached 87% and 68% dirty buffers, against 92% and 74% on 0.1.0. It reports that as a missed target. |
+| `holdsABufferUntilItsLastSliceIsSavedOrItsAttemptIsClosed` | Slightly weaker: four blocks in flight instead of three. It checks no guarantee. |
+| `nondeterministicPartitioningNeverGivesWrongAnswer` | Stricter: Spark 3.5 must now answer correctly instead of failing |
+| The tests of the write window, the preloader and `MemoryBudget`; `prefersTheReplicaThatHasNotRestarted` | Their mechanisms were replaced. The new tests cover the same cases for grants, the cache, `PushAdmission` and replica selection. |
+| `GoldenFramesTest` | As before: the golden bytes are unchanged, and one field is now reserved |
+
+| Change of `docs/guarantees.md` | Effect |
+|---|---|
+| Copies in two racks; isolation between clusters; reads survive disk operations of up to 20 s | Stronger |
+| A writer that reaches only one rack saves one disk copy | Weaker for the loss of a disk in that case, until repair has copied it |
+| A crash during the wave that has the other copy delays reads for the whole restart | A new exclusion from the 5 s limit. `crash_during_upgrade` was always checked as an outage. |
+| Repair is late after a crash that follows a join within seconds | A new exclusion |
+| Shuffles from before a `coordinator recover` report unavailability instead of loss | A later error, but no false loss |
+| A client may ask a coordinator for the cluster map; a driver can register again | Neutral |
+| The 120 s exclude an advancing queue only at a server that holds the blocks | Stronger |
