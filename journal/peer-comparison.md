@@ -1,9 +1,26 @@
 # Measuring beside Celeborn
 
 The targets are relative to Celeborn 0.7.0, so they need both systems on one machine under the same load.
-[docs/comparison.md](../docs/comparison.md) has the settings, commands and conclusions. This entry has every run.
+[docs/comparison.md](../docs/comparison.md) has the current figures, from separate machines, and Celeborn's settings. This entry has their
+verdicts, and every run of 0.1.0 on one machine.
 
-## Method
+## On separate machines
+
+The target for a Spark job is twice Celeborn's speed, or at most 10% more time than the built-in shuffle where Spark itself is the limit.
+
+| Job, on a development build of 0.2.0 | Target |
+|---|---|
+| Sort of 8 GB | **Missed:** 1.2 times Celeborn's speed, and 40% more time than the built-in shuffle |
+| Both joins, 1,000 x 8,000, and 8 x 140,000 | Met against Celeborn |
+| Reading the sort's shuffle again, PySpark, TPC-DS queries | Met only against the built-in shuffle |
+
+The manual's table is the only record of these runs. The exact commit, which precedes `c4596d1`, was not recorded.
+
+Wrong guess: that Celeborn's 11 s of added delay in the restarts below came from its design. With shorter retry and exclusion times, on 40 machines
+with fast disks, it was 1.4 s against Faro 0.1.0's 1.1 s. The 11 s were probably an effect of the settings. With 5 MiB/s disks and
+reads that started 120 s after the maps, Faro 0.1.0 added 3.1 to 3.5 s at p99, with a noise of 1.3 s. Celeborn has no figure for that load.
+
+## Method on one machine
 
 - Each system ran with its load in its own network namespace, because Celeborn's data ports bind the wildcard address.
 - A fresh start and warm-up for each run did not fit the time available. So all systems of a row stayed up, and

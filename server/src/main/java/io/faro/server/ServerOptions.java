@@ -102,6 +102,10 @@ public final class ServerOptions {
           Values::parsePath,
           "/dev/shm",
           "A tmpfs larger than `buffer-size`, in which the buffer's cache survives a planned restart. With `none`, or without such a tmpfs, each restart empties the cache.");
+
+  // The page cache (false) shortens jobs whose reads miss the buffer by a third. It is off because
+  // it costs up to 17% more CPU and needs memory beyond the buffer. Use it if spare memory cannot
+  // be given to buffer-size. See journal/data-path.md.
   public static final Option<Boolean> DIRECT_IO =
       new Option<>(
           "direct-io",
