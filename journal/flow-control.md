@@ -1,5 +1,7 @@
 # Fair admission with one rule
 
+This describes 0.1.0. [Receiver grants](receiver-grants.md) have replaced its write path.
+
 ## Problem
 
 10,000 connections share a 256 MB buffer in front of a 5 MiB/s disk. A fixed window per connection

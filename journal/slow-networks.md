@@ -1,5 +1,7 @@
 # Slow networks, silent servers and long read queues
 
+This describes 0.1.0. [Receiver grants](receiver-grants.md) have replaced its write path.
+
 The [audit](audit.md) left two redirects above 5 s, and a search for unchecked cases found reads that failed without any fault.
 All runs are on one machine, in network namespaces, with `tbf` for rates and `nftables` for loss. TCP used BBR, and the kernel refused
 another algorithm. Writes were traced with a temporary list of events for each slice. Other load ran beside most of these runs.
