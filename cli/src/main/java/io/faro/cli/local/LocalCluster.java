@@ -6,6 +6,7 @@ import static io.faro.transport.proto.CoordinatorState.COORDINATOR_STATE_LEADER;
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.admin.AdminOptions;
 import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.cli.supervisor.NodeLauncher;
 import io.faro.cli.supervisor.PidFile;
@@ -213,7 +214,7 @@ public final class LocalCluster implements AutoCloseable {
         new NodeLauncher(
             directory.kind(),
             spec.versionsDirectory(),
-            nodes.classPath(),
+            JavaCommand.getClassPath(),
             nodes.mainClass(),
             nodes.jvmOptions(),
             directory.getConfigurationFile());

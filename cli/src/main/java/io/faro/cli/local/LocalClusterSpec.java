@@ -1,6 +1,5 @@
 package io.faro.cli.local;
 
-import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.Limits;
@@ -33,7 +32,6 @@ public record LocalClusterSpec(
       Map<String, String> options,
       Map<Integer, Map<String, String>> optionsByIndex,
       String mainClass,
-      String classPath,
       List<String> jvmOptions) {
     Map<String, String> getOptions(int index) {
       Map<String, String> merged = new LinkedHashMap<>(options);
@@ -111,18 +109,6 @@ public record LocalClusterSpec(
       return this;
     }
 
-    public Builder coordinatorOption(int index, String key, String value) {
-      coordinators.putOption(index, key, value);
-      return this;
-    }
-
-    /** Sets the class path of all nodes. The default is this JVM's. */
-    public Builder classPath(String classPath) {
-      servers.classPath = classPath;
-      coordinators.classPath = classPath;
-      return this;
-    }
-
     public Builder serverJvmOptions(String... options) {
       servers.jvmOptions.addAll(List.of(options));
       return this;
@@ -158,7 +144,6 @@ public record LocalClusterSpec(
     final Map<Integer, Map<String, String>> optionsByIndex = new HashMap<>();
     final List<String> jvmOptions = new ArrayList<>();
     final String mainClass;
-    String classPath = JavaCommand.getClassPath();
     int count;
 
     NodesBuilder(NodeKind kind) {
@@ -181,7 +166,6 @@ public record LocalClusterSpec(
           new LinkedHashMap<>(options),
           Map.copyOf(optionsByIndex),
           mainClass,
-          classPath,
           List.copyOf(jvmOptions));
     }
   }

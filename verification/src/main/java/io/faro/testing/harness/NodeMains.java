@@ -29,7 +29,6 @@ public record NodeMains(Class<?> server, Class<?> coordinator) {
         nodes.options(),
         nodes.optionsByIndex(),
         mainClass.getName(),
-        nodes.classPath(),
         nodes.jvmOptions());
   }
 }
