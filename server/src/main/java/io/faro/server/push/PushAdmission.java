@@ -68,6 +68,12 @@ final class PushAdmission {
   /** A request that expires and is repeated keeps its position. Emptied with the queue. */
   private final Map<FlowKey, Long> expiredTags = new HashMap<>();
 
+  /**
+   * The request that expired at the head of the queue. It keeps the space that it has waited for,
+   * until it is repeated or {@link #expireWaiters} runs again. Only redirects may take that space.
+   */
+  private @Nullable Waiter expiredHead;
+
   private final PriorityQueue<Waiter> waiters =
       new PriorityQueue<>(
           Comparator.comparing((Waiter waiter) -> !waiter.isRedirect())
@@ -132,6 +138,9 @@ final class PushAdmission {
     }
     flows.put(key, flow);
     flow.waiterCount++;
+    if (expiredHead != null && expiredHead.key.equals(key)) {
+      expiredHead = null;
+    }
     Long expiredTag = expiredTags.remove(key);
     long finishTag =
         expiredTag != null
@@ -219,9 +228,10 @@ final class PushAdmission {
   private @Nullable Waiter pollWaiter() {
     Waiter waiter = waiters.peek();
     long availableBytes = getAvailableBytes();
+    long heldBytes = expiredHead == null ? 0 : expiredHead.byteCount;
     if (waiter == null
         || waiter.byteCount
-            > (waiter.isRedirect() ? availableBytes : subtractReserve(availableBytes))) {
+            > (waiter.isRedirect() ? availableBytes : subtractReserve(availableBytes - heldBytes))) {
       return null;
     }
     waiters.remove();
@@ -240,7 +250,9 @@ final class PushAdmission {
       if (waiters.isEmpty() || expiredTags.size() > MAX_WAITER_COUNT) {
         expiredTags.clear();
       }
+      Waiter head = waiters.peek();
       waiters.removeIf(waiter -> (all || !waiter.isNeeded.getAsBoolean()) && removed.add(waiter));
+      expiredHead = !all && removed.contains(head) ? head : null;
       removed.forEach(this::removeFromFlow);
       removed.forEach(waiter -> expiredTags.merge(waiter.key, waiter.finishTag, Math::min));
     }
