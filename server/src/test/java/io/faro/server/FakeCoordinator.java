@@ -66,6 +66,11 @@ final class FakeCoordinator implements AutoCloseable {
     putMember(new Member(serverId, member.address(), serverId, status, member.repairEpoch()));
   }
 
+  synchronized void setRack(int serverId, int rackHash) {
+    Member member = members.get(serverId);
+    putMember(new Member(serverId, member.address(), serverId, rackHash, member.status(), member.repairEpoch()));
+  }
+
   synchronized void remove(int serverId) {
     members.remove(serverId);
     mapVersion++;

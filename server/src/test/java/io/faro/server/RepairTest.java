@@ -156,6 +156,20 @@ class RepairTest extends ClusterFixture {
     assertThat(cluster.connect(2).readAttempts()).containsExactly(1L);
   }
 
+  @Test
+  void separatesCopiesThatAWriterPlacedBeforeItKnewTheRacks() {
+    cluster.startServers(3);
+    coordinator.setRack(1, 1);
+    coordinator.setRack(2, 1);
+    coordinator.setRack(3, 2);
+    waitUntilReplicated(1, 2, 3);
+
+    pushCopies(1, 1, 2);
+
+    TestClient client = cluster.connect(3);
+    waitUntil(() -> client.readAttempts().contains(1L));
+  }
+
   private void pushCopies(long attemptId, int... serverIds) {
     for (int serverId : serverIds) {
       cluster.connect(serverId).push(REPLICATED_GROUP, attemptId);

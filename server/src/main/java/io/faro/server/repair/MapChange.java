@@ -27,14 +27,16 @@ final class MapChange {
   /** The servers whose rack or domain has changed. */
   private final Set<Integer> relocatedIds = new HashSet<>();
 
+  private final boolean serverJoined;
   private boolean liveSetChanged;
 
   MapChange(ClusterMap previousMap, ClusterMap currentMap) {
     this.previousMap = previousMap;
     this.currentMap = currentMap;
-    this.liveSetChanged =
+    this.serverJoined =
         currentMap.getMembers().stream()
             .anyMatch(member -> previousMap.findMember(member.serverId()) == null);
+    this.liveSetChanged = serverJoined;
     for (Member previous : previousMap.getMembers()) {
       Member current = currentMap.findMember(previous.serverId());
       if (current == null
@@ -64,21 +66,34 @@ final class MapChange {
     // A removed server is only in the previous list, and a new one only in the current list.
     List<Member> previous = listWatched(group, previousMap);
     List<Member> current = listWatched(group, currentMap);
-    List<Integer> serverIds =
-        Stream.concat(previous.stream(), current.stream()).map(Member::serverId).toList();
     if (idsWithDataLoss.contains(holderId)
-        || serverIds.stream().anyMatch(idsWithDataLoss::contains)) {
+        || streamServerIds(previous, current).anyMatch(idsWithDataLoss::contains)) {
       return Effect.LOSS;
     }
     boolean misplaced =
-        serverIds.stream()
-                .anyMatch(
-                    serverId ->
-                        relocatedIds.contains(serverId)
-                            || !RepairPolicy.containsServer(current, serverId))
+        hasMovedServer(previous, current)
             || (RepairPolicy.selectSeparation(previous) == Separation.DOMAIN
                 && RepairPolicy.selectSeparation(current) == Separation.RACK_AND_DOMAIN);
     return misplaced ? Effect.MISPLACEMENT : Effect.NONE;
+  }
+
+  /** Returns whether writers may select other servers. A member's status is not part of the order. */
+  boolean changesPlacement() {
+    return serverJoined || !relocatedIds.isEmpty();
+  }
+
+  /** Returns whether a writer with the previous map may put a copy where it no longer counts. */
+  boolean misplacesWrites(StoredGroup group) {
+    return hasMovedServer(listWatched(group, previousMap), listWatched(group, currentMap));
+  }
+
+  private boolean hasMovedServer(List<Member> previous, List<Member> current) {
+    return streamServerIds(previous, current)
+        .anyMatch(serverId -> relocatedIds.contains(serverId) || !RepairPolicy.containsServer(current, serverId));
+  }
+
+  private static Stream<Integer> streamServerIds(List<Member> previous, List<Member> current) {
+    return Stream.concat(previous.stream(), current.stream()).map(Member::serverId);
   }
 
   static List<Member> listWatched(StoredGroup group, ClusterMap map) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which of a server's groups may lack copies. It does no I/O. Not thread-safe. */
@@ -30,6 +32,9 @@ final class RepairQueue {
     /** The group version of the last successful pass; -1 if none. */
     long copiedVersion = -1;
 
+    /** A writer with an older map than this may misplace the group's copies. */
+    long requiredMapVersion;
+
     Entry(StoredGroup group) {
       this.group = group;
     }
@@ -37,6 +42,10 @@ final class RepairQueue {
 
   private Map<Key, Entry> entries = new LinkedHashMap<>();
   private final Map<Key, Entry> runnableEntries = new LinkedHashMap<>();
+
+  /** The changes of placement that some writers may not know yet, by the version of the new map. */
+  private final NavigableMap<Long, MapChange> unadoptedChanges = new TreeMap<>();
+
   private @Nullable ClusterMap accountedMap;
   private boolean leaving;
   private long pendingBytes;
@@ -58,6 +67,10 @@ final class RepairQueue {
   List<StoredGroup> update(
       List<StoredGroup> groups, ClusterMap map, int serverId, boolean nowLeaving) {
     MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
+    boolean placementChanged = change != null && change.changesPlacement();
+    if (placementChanged) {
+      unadoptedChanges.put(map.getVersion(), change);
+    }
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
@@ -66,6 +79,7 @@ final class RepairQueue {
       Key key = toKey(group);
       Entry known = previousEntries.get(key);
       Entry entry = known == null ? new Entry(group) : known;
+      boolean appended = known == null || known.group.version() != group.version();
       entry.group = group;
       entries.put(key, entry);
       boolean replicated = group.placement().durability() == Durability.REPLICATED;
@@ -79,7 +93,11 @@ final class RepairQueue {
       if (effect == Effect.LOSS) {
         affectedGroups.add(group);
       }
-      if (effect != Effect.NONE || (nowLeaving && !leaving)) {
+      if (replicated && (known == null || placementChanged)) {
+        entry.requiredMapVersion = computeRequiredMapVersion(group);
+      }
+      boolean mayBeMisplaced = appended && unadoptedChanges.containsKey(entry.requiredMapVersion);
+      if (effect != Effect.NONE || mayBeMisplaced || (nowLeaving && !leaving)) {
         entry.invalidationCount++;
         entry.pending = true;
       }
@@ -93,6 +111,16 @@ final class RepairQueue {
     accountedMap = map;
     leaving = nowLeaving;
     return affectedGroups;
+  }
+
+  /** Returns whether an append to any group may need a check, because of its writer's map. */
+  boolean hasUnadoptedChanges() {
+    return !unadoptedChanges.isEmpty();
+  }
+
+  /** Records that appends after the last update are placed under {@code mapVersion} or later. */
+  void markAdopted(long mapVersion) {
+    unadoptedChanges.headMap(mapVersion, true).clear();
   }
 
   /**
@@ -155,6 +183,15 @@ final class RepairQueue {
   /** Returns the bytes of the pending groups, an upper bound of the bytes that lack a copy. */
   long getPendingBytes() {
     return pendingBytes;
+  }
+
+  private long computeRequiredMapVersion(StoredGroup group) {
+    for (Map.Entry<Long, MapChange> change : unadoptedChanges.descendingMap().entrySet()) {
+      if (change.getValue().misplacesWrites(group)) {
+        return change.getKey();
+      }
+    }
+    return 0;
   }
 
   private static boolean hasUncopiedAppends(Entry entry, boolean leaving) {

@@ -33,6 +33,9 @@ public final class RepairService implements AutoCloseable {
   private static final Duration DEAD_SERVER_RECHECK_INTERVAL = Duration.ofSeconds(20);
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
+  /** An active writer refreshes its map within 5 s, and a write that it has begun takes 5 s more. */
+  private static final Duration MAP_ADOPTION_DELAY = Duration.ofSeconds(10);
+
   /** The rate limit and the size of one push. */
   public record Settings(long maxBytesPerSecond, int batchBytes) {}
 
@@ -58,6 +61,7 @@ public final class RepairService implements AutoCloseable {
   private volatile Progress progress;
   private volatile int serverId;
   private volatile boolean leaving;
+  private volatile boolean writersMayBeOutdated;
   private ClusterMap clusterMap = ClusterMap.EMPTY;
   private boolean evacuating;
   private int runningPassCount;
@@ -99,7 +103,12 @@ public final class RepairService implements AutoCloseable {
         () -> {
           clusterMap = map;
           serverId = ownServerId;
+          // Set before the scan, so that an append that the scan misses schedules another.
+          writersMayBeOutdated = true;
           scanGroups();
+          if (queue.hasUnadoptedChanges()) {
+            loop.schedule(MAP_ADOPTION_DELAY, () -> markAdopted(map.getVersion()));
+          }
         });
   }
 
@@ -120,7 +129,7 @@ public final class RepairService implements AutoCloseable {
     if (needsCopy) {
       unscannedBytes.addAndGet(slice.byteCount());
     }
-    if (needsCopy || !slice.placement().pinnedServerIds().contains(serverId)) {
+    if (needsCopy || writersMayBeOutdated || !slice.placement().pinnedServerIds().contains(serverId)) {
       scheduleScan();
     }
   }
@@ -162,11 +171,17 @@ public final class RepairService implements AutoCloseable {
         .map(StoredGroup::getShuffle)
         .distinct()
         .forEach(store::flush);
+    writersMayBeOutdated = queue.hasUnadoptedChanges();
     publishProgress();
     if (scannedBytes > 0 && unscannedBytes.addAndGet(-scannedBytes) + progress.pendingBytes == 0) {
       onSettled.run();
     }
     startPasses();
+  }
+
+  private void markAdopted(long mapVersion) {
+    scanGroups();
+    queue.markAdopted(mapVersion);
   }
 
   private void recheckGroupsWithDeadCandidate() {

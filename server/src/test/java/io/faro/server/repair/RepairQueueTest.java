@@ -50,6 +50,26 @@ class RepairQueueTest {
   }
 
   @Test
+  void checksAppendsAfterAJoinOnlyUntilWritersHaveAdoptedIt() {
+    List<Member> members = new ArrayList<>(MAP.getMembers());
+    members.remove(ORDER.get(5));
+    RepairQueue joinQueue = new RepairQueue(new ClusterMap(1, members));
+    ClusterMap map = new ClusterMap(2, MAP.getMembers());
+    joinQueue.update(List.of(), map, 1, false);
+
+    joinQueue.update(List.of(GROUP), map, 1, false);
+    Pass firstPass = joinQueue.startPass();
+    joinQueue.update(List.of(newGroup(2)), map, 1, false);
+    joinQueue.markAdopted(2);
+    joinQueue.finishPass(firstPass);
+    assertThat(joinQueue.getPendingBytes()).isPositive();
+
+    joinQueue.finishPass(joinQueue.startPass());
+    joinQueue.update(List.of(newGroup(3)), map, 1, false);
+    assertThat(joinQueue.getPendingBytes()).isZero();
+  }
+
+  @Test
   void holderWithoutAnIndependentPartnerNeedsTwoCopiesElsewhere() {
     Member self = new Member(1, new Address("a", 1), 0, 1, Member.Status.ACTIVE, 0);
     Member sameDomain = new Member(2, new Address("b", 1), 0, 2, Member.Status.ACTIVE, 0);

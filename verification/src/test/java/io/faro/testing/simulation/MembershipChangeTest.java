@@ -7,6 +7,7 @@ import io.faro.client.Application;
 import io.faro.client.DataLossException;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.InitialStates;
+import io.faro.client.ShuffleHandle;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateOrder;
@@ -60,7 +61,8 @@ class MembershipChangeTest extends SimulationTestBase {
         IntStream.range(0, 10_000)
             .filter(id -> joinDisplacesAHolder(application, id))
             .limit(20)
-            .mapToObj(id -> driver.writeUnpinnedShuffle(application, id).handle().getKey())
+            .mapToObj(id -> driver.registerUnpinnedShuffle(application, id))
+.map(handle -> driver.writeShuffle(handle, "text").handle().getKey())
             .map(key -> new CopyCheck.Shuffle(key, 1, List.of(0L), () -> true))
             .toList();
     RepairMonitor monitor = new RepairMonitor(cluster, () -> shuffles);
@@ -70,6 +72,30 @@ class MembershipChangeTest extends SimulationTestBase {
     monitor.waitUntilRepaired();
 
     assertThat(monitor.getCheckedBlockCount()).isEqualTo(40);
+  }
+
+  @Test
+  void copyThatAnOutdatedWriterSendsToADisplacedServerIsReplacedAfterItsCrash() {
+    SimulatedCluster cluster = startCluster(Topology.withoutRacks(20));
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Application application = driver.registerApplication(cluster);
+    ShuffleHandle handle =
+        driver.registerUnpinnedShuffle(
+            application,
+            IntStream.range(0, 10_000).filter(id -> joinDisplacesAHolder(application, id)).findFirst().orElseThrow());
+    cluster.addServer();
+    cluster.scheduler.runFor(Duration.ofSeconds(4));
+
+    new SimulatedClient(cluster, "executor").writeShuffle(handle, "text");
+    ServerStatus displacedServer =
+        cluster.listServerStatuses().stream().filter(status -> status.getServerId() == 1).findAny().orElseThrow();
+    cluster.getServer(displacedServer.getName()).erase(SECOND);
+    RepairMonitor monitor =
+        new RepairMonitor(cluster, () -> List.of(new CopyCheck.Shuffle(handle.getKey(), 1, List.of(0L), () -> true)));
+    monitor.waitUntilRepaired();
+
+    assertThat(monitor.getCheckedBlockCount()).isOne();
   }
 
   /**

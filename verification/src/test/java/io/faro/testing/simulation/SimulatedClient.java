@@ -54,24 +54,22 @@ final class SimulatedClient {
     return writeShuffle(application.registerShuffle(newSpec(shuffleId)), text);
   }
 
-  /** Writes a shuffle without pinned servers, which is placed as the split levels are. */
-  Shuffle writeUnpinnedShuffle(Application application, int shuffleId) {
+  /** Registers a shuffle without pinned servers, which is placed as the split levels are. */
+  ShuffleHandle registerUnpinnedShuffle(Application application, int shuffleId) {
     ShuffleHandle handle = application.registerShuffle(newSpec(shuffleId));
-    return writeShuffle(
-        ShuffleHandle.create(
+    return ShuffleHandle.create(
             newSpec(shuffleId),
             List.of(List.of()),
             handle.decodeCredential(),
             handle.getClusterMapVersion(),
-            ProtoConversions.encodeClusterMap(handle.decodeClusterMap())),
-        "text");
+            ProtoConversions.encodeClusterMap(handle.decodeClusterMap()));
   }
 
   private static ShuffleSpec newSpec(int shuffleId) {
     return new ShuffleSpec(shuffleId, 1, 0, Durability.REPLICATED);
   }
 
-  private Shuffle writeShuffle(ShuffleHandle handle, String text) {
+  Shuffle writeShuffle(ShuffleHandle handle, String text) {
     MapWriter writer = client.newWriter(handle, 0);
     writer.write(0, UTF_8.encode(text));
     return new Shuffle(handle, cluster.await("the commit", writer.commit()).locationHint());
