@@ -29,6 +29,7 @@ Unless stated, runs had a virtual machine with 8 cores to themselves, and each f
 | The same | The grants of arriving writers sum to several times the free space | Also real, and also not it | An eighth of the space: 5.4 to 5.6 s |
 | The same | None; traced | Each *group* could have one slice, and a job had about 20 groups on 6 servers | One slice for each server, and one more in all: 3.0 and 4.4 s. The redirect fell from 4.0 to 1.8 s. |
 | Disks of 512 KiB/s: one application saved nothing for 215 s | | A credit request expired after 10 s and lost its position, so smaller ones passed it | It keeps its position: 53 s. 0.1.0 had 17 s, because its turns ignore sizes. |
+| The unit test of that fix failed | | At each expiry, smaller requests took the space that had been freed for the large one, so it starved if that took over 10 s | The expired request also keeps its space until it is repeated. The 53 s were not measured again. |
 | Saturated link: redirects of up to 8.3 s once jobs had several groups | Hedges came too late | A first slice of 128 KiB on a connection that BBR held at 100 kbit/s | Hedging after 1.5 s instead of 3 s gave **11.9 s**, and a group on 4 servers in `split-storm`; rejected. A first send limit of 64 KiB gave 3.2 s, but let one stalled push block all servers; rejected. A first window of 32 KiB for each server: 2.9 s. |
 
 ## Comparison

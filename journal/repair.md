@@ -55,8 +55,27 @@ checks a group when any server ceases to be watched. A join thus costs as many i
 A first test with 100 random lists passed on the faulty code. A holder is in front because its hash is low, so a new server rarely displaces
 it. The test now selects the lists in which that happens.
 
-One interval remains. A writer whose map predates the join, by at most 5 s, can write to the displaced server. That server copies the blocks
-250 ms later. If it crashes before it has, the other holder keeps one copy without knowing.
+## Writes under the previous map
+
+Holders checked their groups once, when the map changed, but an active writer keeps the previous map for up to 5 s. Two tests reproduced what
+a reading of the code had suggested:
+
+- A writer used a server 4 s after a join had displaced it, and that server was erased at once. The status said that repair had finished,
+  and the block had one copy (`MembershipChangeTest`).
+- A block was pushed to two servers just after they were declared one rack. A minute later no other rack had it (`RepairTest`).
+
+| Option | Problem |
+|---|---|
+| The displaced server refuses the push, or copies before it acknowledges | Its own map may be outdated too, and it does nothing for racks. |
+| Repeat the check once, 10 s after the change | Until then, the status says that repair has finished. |
+| Check the appends to an affected group for 10 s after the change | Built. It needs nothing from the writer. |
+| Each slice carries a hash of the servers, domains and racks under which it was placed, and a mismatch starts a check | Not built: it changes the protocol and the writer, and does not cover clients of 0.1.0. It needs no time limit. |
+
+Only joins and changes of rack or domain open the interval, because a member's status is not part of the candidate order. Crashes and
+planned restarts therefore cost nothing more. The cost under load after a join was not measured.
+
+Three cases remain. An idle client can start to write with a handle of any age, and a holder that restarts within the 10 s forgets the change;
+the hash would close both. And a writer with a current map uses an unwatched server when no watched one can take the copy.
 
 ## The status of a server that cannot check
 

@@ -36,3 +36,7 @@ After `coordinator recover` from an old copy, two stopped servers were missing f
 declared their blocks lost. Comparing the map with the handle's would miss servers that joined later and received repaired blocks. So the
 map names the version of the last recovery, and a read of an earlier shuffle never declares a loss. A real loss of such a shuffle costs
 `read.timeout` before it is recomputed.
+
+## A map from before a join or a rack
+
+Its writer can put a copy where it no longer counts: see [repair.md](repair.md#writes-under-the-previous-map).
