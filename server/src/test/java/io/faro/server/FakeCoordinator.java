@@ -68,7 +68,9 @@ final class FakeCoordinator implements AutoCloseable {
 
   synchronized void setRack(int serverId, int rackHash) {
     Member member = members.get(serverId);
-    putMember(new Member(serverId, member.address(), serverId, rackHash, member.status(), member.repairEpoch()));
+    putMember(
+        new Member(
+            serverId, member.address(), serverId, rackHash, member.status(), member.repairEpoch()));
   }
 
   synchronized void remove(int serverId) {

@@ -231,7 +231,9 @@ final class PushAdmission {
     long heldBytes = expiredHead == null ? 0 : expiredHead.byteCount;
     if (waiter == null
         || waiter.byteCount
-            > (waiter.isRedirect() ? availableBytes : subtractReserve(availableBytes - heldBytes))) {
+            > (waiter.isRedirect()
+                ? availableBytes
+                : subtractReserve(availableBytes - heldBytes))) {
       return null;
     }
     waiters.remove();

@@ -77,7 +77,9 @@ final class MapChange {
     return misplaced ? Effect.MISPLACEMENT : Effect.NONE;
   }
 
-  /** Returns whether writers may select other servers. A member's status is not part of the order. */
+  /**
+   * Returns whether writers may select other servers. A member's status is not part of the order.
+   */
   boolean changesPlacement() {
     return serverJoined || !relocatedIds.isEmpty();
   }
@@ -89,7 +91,9 @@ final class MapChange {
 
   private boolean hasMovedServer(List<Member> previous, List<Member> current) {
     return streamServerIds(previous, current)
-        .anyMatch(serverId -> relocatedIds.contains(serverId) || !RepairPolicy.containsServer(current, serverId));
+        .anyMatch(
+            serverId ->
+                relocatedIds.contains(serverId) || !RepairPolicy.containsServer(current, serverId));
   }
 
   private static Stream<Integer> streamServerIds(List<Member> previous, List<Member> current) {

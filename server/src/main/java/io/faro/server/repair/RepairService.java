@@ -33,7 +33,9 @@ public final class RepairService implements AutoCloseable {
   private static final Duration DEAD_SERVER_RECHECK_INTERVAL = Duration.ofSeconds(20);
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
-  /** An active writer refreshes its map within 5 s, and a write that it has begun takes 5 s more. */
+  /**
+   * An active writer refreshes its map within 5 s, and a write that it has begun takes 5 s more.
+   */
   private static final Duration MAP_ADOPTION_DELAY = Duration.ofSeconds(10);
 
   /** The rate limit and the size of one push. */
@@ -129,7 +131,9 @@ public final class RepairService implements AutoCloseable {
     if (needsCopy) {
       unscannedBytes.addAndGet(slice.byteCount());
     }
-    if (needsCopy || writersMayBeOutdated || !slice.placement().pinnedServerIds().contains(serverId)) {
+    if (needsCopy
+        || writersMayBeOutdated
+        || !slice.placement().pinnedServerIds().contains(serverId)) {
       scheduleScan();
     }
   }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.client.Application;
 import io.faro.client.DataLossException;
+import io.faro.client.ShuffleHandle;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.InitialStates;
-import io.faro.client.ShuffleHandle;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateOrder;
@@ -62,7 +62,7 @@ class MembershipChangeTest extends SimulationTestBase {
             .filter(id -> joinDisplacesAHolder(application, id))
             .limit(20)
             .mapToObj(id -> driver.registerUnpinnedShuffle(application, id))
-.map(handle -> driver.writeShuffle(handle, "text").handle().getKey())
+            .map(handle -> driver.writeShuffle(handle, "text").handle().getKey())
             .map(key -> new CopyCheck.Shuffle(key, 1, List.of(0L), () -> true))
             .toList();
     RepairMonitor monitor = new RepairMonitor(cluster, () -> shuffles);
@@ -83,16 +83,24 @@ class MembershipChangeTest extends SimulationTestBase {
     ShuffleHandle handle =
         driver.registerUnpinnedShuffle(
             application,
-            IntStream.range(0, 10_000).filter(id -> joinDisplacesAHolder(application, id)).findFirst().orElseThrow());
+            IntStream.range(0, 10_000)
+                .filter(id -> joinDisplacesAHolder(application, id))
+                .findFirst()
+                .orElseThrow());
     cluster.addServer();
     cluster.scheduler.runFor(Duration.ofSeconds(4));
 
     new SimulatedClient(cluster, "executor").writeShuffle(handle, "text");
     ServerStatus displacedServer =
-        cluster.listServerStatuses().stream().filter(status -> status.getServerId() == 1).findAny().orElseThrow();
+        cluster.listServerStatuses().stream()
+            .filter(status -> status.getServerId() == 1)
+            .findAny()
+            .orElseThrow();
     cluster.getServer(displacedServer.getName()).erase(SECOND);
     RepairMonitor monitor =
-        new RepairMonitor(cluster, () -> List.of(new CopyCheck.Shuffle(handle.getKey(), 1, List.of(0L), () -> true)));
+        new RepairMonitor(
+            cluster,
+            () -> List.of(new CopyCheck.Shuffle(handle.getKey(), 1, List.of(0L), () -> true)));
     monitor.waitUntilRepaired();
 
     assertThat(monitor.getCheckedBlockCount()).isOne();

@@ -58,11 +58,11 @@ final class SimulatedClient {
   ShuffleHandle registerUnpinnedShuffle(Application application, int shuffleId) {
     ShuffleHandle handle = application.registerShuffle(newSpec(shuffleId));
     return ShuffleHandle.create(
-            newSpec(shuffleId),
-            List.of(List.of()),
-            handle.decodeCredential(),
-            handle.getClusterMapVersion(),
-            ProtoConversions.encodeClusterMap(handle.decodeClusterMap()));
+        newSpec(shuffleId),
+        List.of(List.of()),
+        handle.decodeCredential(),
+        handle.getClusterMapVersion(),
+        ProtoConversions.encodeClusterMap(handle.decodeClusterMap()));
   }
 
   private static ShuffleSpec newSpec(int shuffleId) {
