@@ -432,7 +432,7 @@ class ClientWriteTest extends ClientTestBase {
     startCluster(8);
     servers.forEach(ScriptedServer::admitOnlyRedirectedPushes);
     servers.subList(0, 3).forEach(ScriptedServer::requireCredits);
-    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 300);
     scheduler.runFor(Duration.ofSeconds(10));
 
     getServer(1).drain();

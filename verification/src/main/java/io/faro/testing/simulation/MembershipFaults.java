@@ -34,7 +34,7 @@ final class MembershipFaults {
         new Kind("upgrade-at-new-addresses", Impact.MASKED, server -> changeAllAddresses()),
         new Kind("dead-server", Impact.MASKED, this::killUntilRepaired),
         new Kind("replaced-server", Impact.ONE_COPY_ERASED, this::replaceServer),
-        new Kind("rack-power-loss", Impact.OUTAGE, this::losePowerInRack),
+        new Kind("rack-power-loss", Impact.MASKED, this::losePowerInRack),
         new Kind("erased-rack", Impact.ONE_COPY_ERASED, this::eraseRack),
         new Kind("erased-after-join", Impact.ONE_COPY_ERASED, this::eraseAfterJoin),
         new Kind("erased-during-stop", Impact.ONE_COPY_ERASED_IN_OUTAGE, this::eraseDuringStop));

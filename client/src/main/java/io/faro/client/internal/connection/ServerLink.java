@@ -138,6 +138,11 @@ public final class ServerLink {
     return state == State.DRAINING || state == State.DOWN;
   }
 
+  /** Returns whether no failure is known, but a probe has been unanswered for {@code minAge}. */
+  public boolean isSuspected(Duration minAge) {
+    return !hasFailed() && !isResponsive() && isProbePending(minAge);
+  }
+
   public boolean hasFullDisks() {
     return state == State.DRAINING && disksFull;
   }
@@ -212,6 +217,10 @@ public final class ServerLink {
     return state == State.DOWN
         && (evidenceNanos < table.getLastFailureNanos()
             || context.hasElapsed(evidenceNanos, RpcConnection.SILENCE_TIMEOUT));
+  }
+
+  private boolean isProbePending(Duration minAge) {
+    return probing && context.hasElapsed(probeStartNanos, minAge);
   }
 
   private void probe() {
@@ -528,6 +537,9 @@ public final class ServerLink {
 
   private void setState(State newState, String description) {
     lastProblem = description;
+    if (newState == State.DOWN && isProbePending(RESPONSIVE_PERIOD)) {
+      table.recordTimeout();
+    }
     if (newState != state) {
       boolean hadFailed = hasFailed();
       state = newState;

@@ -51,6 +51,7 @@ public final class ServerTable {
   private boolean closed;
   private long lastRefreshNanos;
   private long lastFailureNanos;
+  private long lastTimeoutNanos;
 
   public ServerTable(ClientContext context, Credential credential) {
     this.context = context;
@@ -230,6 +231,15 @@ public final class ServerTable {
   /** Records that a server has just stopped taking pushes. */
   void recordFailure() {
     lastFailureNanos = context.getNanos();
+  }
+
+  void recordTimeout() {
+    lastTimeoutNanos = context.getNanos();
+  }
+
+  /** Returns whether a server has recently failed by silence, and not by a refusal. */
+  public boolean hasRecentTimeout() {
+    return !context.hasElapsed(lastTimeoutNanos, LateServers.MEMORY);
   }
 
   long getLastFailureNanos() {

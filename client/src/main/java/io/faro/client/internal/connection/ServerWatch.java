@@ -2,6 +2,7 @@ package io.faro.client.internal.connection;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The servers on which a waiting request depends. Their links connect and ping until the watch is
@@ -29,9 +30,8 @@ public final class ServerWatch {
     link.probeIfDue();
   }
 
-  /** Returns whether a watched server is in {@code state}, and has not answered recently. */
-  public boolean hasSilentServer(ServerLink.State state) {
-    return links.stream().anyMatch(link -> link.getState() == state && !link.isResponsive());
+  public boolean hasServer(Predicate<ServerLink> filter) {
+    return links.stream().anyMatch(filter);
   }
 
   public void close() {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Selects the candidates for further copies of one slice. It adds every server that it considers to
  * the slice's watch, so that the slice hears when a better choice exists.
+ *
+ * <p>Servers often go silent together, as in a rack that loses power. So after a timeout, which sets {@code requiresAnswer}, only servers that have just answered get a copy, and no second timeout is awaited.
  */
 final class CopySelector {
   static final int NONE = -1;
@@ -21,6 +23,7 @@ final class CopySelector {
   private final CandidateList candidates;
   private final Function<ServerLink, PushQueue> queues;
   private final ServerWatch watch;
+  private final boolean requiresAnswer;
   private final List<ServerLink> claimedLinks = new ArrayList<>(3);
   private @Nullable ServerLink failedLink;
 
@@ -28,10 +31,11 @@ final class CopySelector {
       CandidateList candidates,
       Function<ServerLink, PushQueue> queues,
       ServerWatch watch,
-      List<Copy> copies) {
+      List<Copy> copies, boolean requiresAnswer) {
     this.candidates = candidates;
     this.queues = queues;
     this.watch = watch;
+    this.requiresAnswer = requiresAnswer;
     copies.forEach(copy -> claimedLinks.add(copy.link));
   }
 
@@ -42,17 +46,16 @@ final class CopySelector {
 
   /**
    * Returns the index of the candidate for a missing copy, or {@link #NONE}. If that candidate is
-   * not writable, the slice must wait for its connection. A spare is used only once every primary
+   * not {@link #isReady}, the slice must wait for its answer. A spare is used only once every primary
    * is known to be unavailable or overdue, which keeps a group on three servers.
    *
    * @param awaitsRechecks whether to wait for the recheck of a server that was down
-   * @param awaitsSpares whether to wait for the connections of servers beyond the primaries
    */
-  int claimCandidate(boolean awaitsRechecks, boolean awaitsSpares) {
+  int claimCandidate(boolean awaitsRechecks) {
     int primaryCount = candidates.getPrimaryCount();
     IntPredicate isUndecided =
         index ->
-            getLink(index).getState() == ServerLink.State.CONNECTING
+            isAwaited(index)
                 || (awaitsRechecks && getLink(index).isRechecking());
     int index =
         claimFirst(primaryCount, acceptsCopy(Delay.NONE).or(isConnecting(ServerLink.CONNECT_WAIT)));
@@ -62,7 +65,7 @@ final class CopySelector {
     if (index == NONE) {
       index = claimFirst(primaryCount, isUndecided);
     }
-    IntPredicate isOpening = isConnecting(ServerLink.PING_INTERVAL);
+    IntPredicate isOpening = other -> isUnconfirmed(other) && !getLink(other).isSuspected(ServerLink.PING_INTERVAL);
     if (index == NONE) {
       index =
           claimFirst(
@@ -72,21 +75,30 @@ final class CopySelector {
     if (index == NONE) {
       index = claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE).or(isOpening));
     }
-    return index == NONE && awaitsSpares ? claimFirst(candidates.size(), isUndecided) : index;
+    if (index == NONE) {
+      index = claimFirst(candidates.size(), isUndecided);
+    }
+    return index;
+  }
+
+  /** Returns whether the candidate at {@code index} can be sent a copy now. */
+  boolean isReady(int index) {
+    return getLink(index).isWritable() && (!requiresAnswer || checkResponsive(index));
   }
 
   /**
    * Returns the index of a candidate that is not {@code excluded}, and would at once take a copy
-   * that has {@code delay}; or {@link #NONE}.
+   * that has {@code delay}; or {@link #NONE}. An opening connection keeps its turn, so that the slices of a group select the same spares.
    */
   int claimReplacement(Delay delay, Predicate<ServerLink> excluded) {
-    return claimFirst(
+    int claimedIndex = claimFirst(
         delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
         acceptsCopy(Delay.NONE)
             .and(candidates::isEligibleSpare)
             .and(index -> !excluded.test(getLink(index)))
             .and(index -> !getQueue(index).isCongested())
-            .and(this::checkResponsive));
+            .and(this::checkResponsive).or(isConnecting(ServerLink.CONNECT_WAIT)));
+    return claimedIndex != NONE && isReady(claimedIndex) ? claimedIndex : NONE;
   }
 
   /** Returns the index of the first available candidate, even if it has a copy. */
@@ -113,6 +125,14 @@ final class CopySelector {
     return NONE;
   }
 
+  private boolean isUnconfirmed(int index) {
+    return !getLink(index).hasFailed() && !isReady(index);
+  }
+
+  private boolean isAwaited(int index) {
+    return isUnconfirmed(index) && !(requiresAnswer && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
+  }
+
   /** In a busy fleet, the server that shows no delay is often one that is unreachable. */
   private boolean checkResponsive(int index) {
     getLink(index).probeIfQuiet();
@@ -130,7 +150,7 @@ final class CopySelector {
 
   private IntPredicate acceptsCopy(Delay maxDelay) {
     return index ->
-        getLink(index).isWritable()
+        isReady(index)
             && getQueue(index).isAvailable()
             && getQueue(index).getDelay().isAtMost(maxDelay);
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unsaved blocks of one candidate list. It starts slices while the windows of its servers have
- * room. The other blocks are pending: they have no server, so a stop does not redirect them.
+ * room. The other blocks are pending: they have no server. If a slice loses its server, the next pending blocks are redirected with it, up to the largest slice. A whole backlog would exhaust the reserves of the servers.
  * Confined to the client's loop.
  */
 final class GroupQueue {
@@ -31,6 +31,9 @@ final class GroupQueue {
 
   private long progressNanos;
 
+  /** How many more bytes may start as redirects. */
+  private int redirectBudgetBytes;
+
   GroupQueue(Pusher pusher, PushSender sender, CandidateList candidates) {
     this.pusher = pusher;
     this.sender = sender;
@@ -44,6 +47,16 @@ final class GroupQueue {
   /** Returns when its slices, or the servers that it waits for, last made progress. */
   long getProgressNanos() {
     return progressNanos;
+  }
+
+  void recordLostServer() {
+    redirectBudgetBytes = pendingBuffers.isEmpty() ? 0 : sender.getMaxSliceBytes();
+  }
+
+  boolean tryTakeRedirectBytes(int byteCount) {
+    boolean fits = byteCount <= redirectBudgetBytes;
+    redirectBudgetBytes = fits ? redirectBudgetBytes - byteCount : 0;
+    return fits;
   }
 
   boolean isEmpty() {

@@ -75,6 +75,7 @@ final class Slice {
     this.sequence = sender.takeSequence();
     this.startNanos = context.getNanos();
     this.waitStartNanos = startNanos;
+    this.lostServer = group.tryTakeRedirectBytes(byteCount);
     this.progressNanos = Math.max(source.submitNanos, group.getProgressNanos());
     this.watch = new ServerWatch(context, this::advance);
     this.chargedQueues = new ArrayList<>(expectedQueues);
@@ -230,19 +231,16 @@ final class Slice {
     boolean sync = usesDisk();
     // After two ping intervals, the watch has renewed all evidence.
     boolean awaitsRechecks = !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
-    // After two silence timeouts, a single copy on disk must follow to meet the limit of 5 s.
-    boolean awaitsSpares =
-        !context.hasElapsed(startNanos, RpcConnection.SILENCE_TIMEOUT.multipliedBy(2));
     List<Copy> newCopies = new ArrayList<>(2);
     for (int count = countMissingCopies(); count > 0; count--) {
-      int index = selector.claimCandidate(awaitsRechecks, awaitsSpares);
+      int index = selector.claimCandidate(awaitsRechecks);
       if (index == CopySelector.NONE) {
         // At most one domain is available, so one of its servers must acknowledge from disk.
         index = sync ? CopySelector.NONE : selector.findAnyCandidate();
         newCopies = index == CopySelector.NONE ? List.of() : List.of(newCopy(index, true));
         break;
       }
-      if (candidates.getLink(index).isWritable()) {
+      if (selector.isReady(index)) {
         newCopies.add(newCopy(index, sync));
       }
     }
@@ -342,15 +340,15 @@ final class Slice {
    * rack fails. While many servers are late, the client may be short of CPU, so only the latter.
    */
   private void watchSparesIfSilent() {
-    if (!context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)) {
-      return;
-    }
-    boolean silent = watch.hasSilentServer(ServerLink.State.UP);
-    int depth = silent && !sender.isDelayCommon() ? candidates.getSpareLimit() : 0;
-    if ((silent || countMissingCopies() > 0)
-        && lostServer
-        && watch.hasSilentServer(ServerLink.State.DOWN)) {
+    int depth = 0;
+    if (countMissingCopies() > 0
+        && sender.getServers().hasRecentTimeout()
+        && watch.hasServer(link -> link.isSuspected(ServerLink.PING_INTERVAL))) {
       depth = candidates.size();
+    } else if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
+        && watch.hasServer(link -> link.isWritable() && !link.isResponsive())
+        && !sender.isDelayCommon()) {
+      depth = candidates.getSpareLimit();
     }
     for (int index = 0; index < depth; index++) {
       watch.add(candidates.getLink(index));
@@ -389,7 +387,7 @@ final class Slice {
 
   private CopySelector newSelector(List<Copy> keptCopies) {
     return new CopySelector(
-        candidates, link -> sender.getQueue(link, lostServer), watch, keptCopies);
+        candidates, link -> sender.getQueue(link, lostServer), watch, keptCopies, sender.getServers().hasRecentTimeout());
   }
 
   private Copy newCopy(int candidateIndex, boolean sync) {
@@ -430,6 +428,7 @@ final class Slice {
     if (!lostServer) {
       lostServer = true;
       waitStartNanos = sinceNanos;
+      group.recordLostServer();
       for (Copy copy : copies) {
         if (copy.state == State.QUEUED) {
           copy.queue.remove(copy);
