@@ -57,7 +57,7 @@ false acknowledgement or a deletion on missing information. Both violations belo
 | Violation | Evidence | Cause | State |
 |---|---|---|---|
 | **A read waited for an hour** at a connected server whose queue did not advance. The limit is 120 s. | The removed `timesOutWhileNoReplicaEverAnswers`: 3,601 s with either durability on `65d9d14` | Every pending request counted as an advancing queue. The two tests of that case had been replaced by a detected disk hang and a limit of 61 minutes. | Fixed in `bc6065f`: 120 s. Both tests are restored. |
-| **After a rack's power loss, writes took up to 8.6 s.** The limit of 5 s is not restricted to one server. | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` on `a977921`, with the fault's impact set back to `MASKED`: 19 seeds failed, with 28 slow writes in 1,511 faults | Silence timeouts run in sequence: 1.5 s on the open connection, then 2.5 s for a handshake with further candidates. `294aa07` had turned the fault into an outage after it failed. | V2_STATE |
+| **After a rack's power loss, writes took up to 8.6 s.** The limit of 5 s is not restricted to one server. | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` on `a977921`, with the fault's impact set back to `MASKED`: 19 seeds failed, with 28 slow writes in 1,511 faults | Silence timeouts run in sequence: 1.5 s on the open connection, then 2.5 s for a handshake with further candidates. `294aa07` had turned the fault into an outage after it failed. | The fault is `MASKED` again, and no write of these seeds takes over 5 s. **2 seeds still fail:** a job's waits sum to at most 5.8 s. See [receiver-grants.md](receiver-grants.md#a-racks-power-loss). |
 
 Two risks were not reproduced:
 

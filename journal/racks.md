@@ -40,7 +40,8 @@ all the time, and a wave waits for zero pending bytes. That was not built.
 When a rack loses power, a writer can meet several silent servers in turn. In 2,500 simulated runs with that fault among the
 draws, two exceeded the 5 s limits: 5.2 s for a job, and 7.1 s for a write when 17 of 21 servers were in the rack. Those limits are promised
 for one server, so the simulation counts this fault as an outage of several domains. After writers began to watch all spares at once, 5 of 400 runs
-with only this fault still exceeded a limit, the worst with 7.3 s.
+with only this fault still exceeded a limit, the worst with 7.3 s. That reclassification was wrong, and has been
+[reverted](receiver-grants.md#a-racks-power-loss).
 
 ## Result
 

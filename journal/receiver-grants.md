@@ -82,12 +82,31 @@ The cold TLS failure of the audit needed servers with the JDK's provider, which 
 
 10,000 open attempts that each flush 1.5 KB in turn take about 17 s instead of 12 s. Each slice now has a timer and a watch.
 
+## A rack's power loss
+
+`simulation --seed 6310001 --seeds 600 --faults rack-power-loss`, checked as `masked`. Each row adds to the one above.
+
+| Change | Failed seeds | Longest write |
+|---|---|---|
+| None | 19 | 8.6 s |
+| Watch all servers after a second silent one, and await no spare after 3 s | 15 | 5.6 s |
+| A slice that watches a timed-out server uses only servers that answer | 16 | 5.6 s |
+| The timeout counts for the whole application, and a silent server is awaited for 0.75 s from its probe | 2 | Under 5 s |
+
+Connecting to all primaries after 0.75 s did not help. The third row still measured the 3 s from the start of each slice, so
+the next slice of a group could wait out a second handshake timeout. With the last row, 1,500 seeds from 7420001 with all faults had no violation.
+
+## Blocks behind a redirected slice
+
+They had no priority, and `movesAnOverdueRedirectBeyondThePinnedServers` had been reduced to one slice. It has its size again.
+Redirecting a group's whole backlog sent 61,920 bytes to the reserve in `GrantTest`, which allows 2,048; rejected. A lost slice now passes its priority to at most
+256 KiB. The test's slices also used three spares instead of two, until a replacement waited 50 ms for an earlier candidate's connection.
+`overload` and `split-storm` have not been repeated with the changes of these two sections.
+
 ## What remains
 
-- **A rack's power loss.** `simulation --seed 6310001 --seeds 600 --faults rack-power-loss`, checked as `masked`, had 28 writes of 5.1 to 8.6 s.
-  Watching all servers after a second silent one, and not awaiting spares after 3 s, has not been measured yet.
-  Handshake timeouts of 2.5 s still run in sequence when several primaries are in the rack and not connected. Connecting to all primaries after 0.75 s did not help.
+- **A job's summed waits after a rack's power loss** reach 5.8 s in the 2 seeds above. They were not traced. The likely cause is that the job's
+  steps run on different clients, each of which needs its own timeout.
 - **Constants.** Pushes have 18 of their own, and share 6 of the hedging policy and 3 of the transport's silence detection. The goal was under 25
   with reads, which have over ten more.
-- **Blocks that have no server yet get no priority** when a primary stops, and do not move to a spare while the other two are full. The old window
-  held more of them in one unit test, whose attempt was reduced to one slice.
+- **A backlog beyond those 256 KiB gets no priority** when a primary stops.

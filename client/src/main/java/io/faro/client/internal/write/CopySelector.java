@@ -15,7 +15,9 @@ import org.jspecify.annotations.Nullable;
  * Selects the candidates for further copies of one slice. It adds every server that it considers to
  * the slice's watch, so that the slice hears when a better choice exists.
  *
- * <p>Servers often go silent together, as in a rack that loses power. So after a timeout, which sets {@code requiresAnswer}, only servers that have just answered get a copy, and no second timeout is awaited.
+ * <p>Servers often go silent together, as in a rack that loses power. So after a timeout, which
+ * sets {@code requiresAnswer}, only servers that have just answered get a copy, and no second
+ * timeout is awaited.
  */
 final class CopySelector {
   static final int NONE = -1;
@@ -31,7 +33,8 @@ final class CopySelector {
       CandidateList candidates,
       Function<ServerLink, PushQueue> queues,
       ServerWatch watch,
-      List<Copy> copies, boolean requiresAnswer) {
+      List<Copy> copies,
+      boolean requiresAnswer) {
     this.candidates = candidates;
     this.queues = queues;
     this.watch = watch;
@@ -46,17 +49,15 @@ final class CopySelector {
 
   /**
    * Returns the index of the candidate for a missing copy, or {@link #NONE}. If that candidate is
-   * not {@link #isReady}, the slice must wait for its answer. A spare is used only once every primary
-   * is known to be unavailable or overdue, which keeps a group on three servers.
+   * not {@link #isReady}, the slice must wait for its answer. A spare is used only once every
+   * primary is known to be unavailable or overdue, which keeps a group on three servers.
    *
    * @param awaitsRechecks whether to wait for the recheck of a server that was down
    */
   int claimCandidate(boolean awaitsRechecks) {
     int primaryCount = candidates.getPrimaryCount();
     IntPredicate isUndecided =
-        index ->
-            isAwaited(index)
-                || (awaitsRechecks && getLink(index).isRechecking());
+        index -> isAwaited(index) || (awaitsRechecks && getLink(index).isRechecking());
     int index =
         claimFirst(primaryCount, acceptsCopy(Delay.NONE).or(isConnecting(ServerLink.CONNECT_WAIT)));
     if (index == NONE) {
@@ -65,7 +66,8 @@ final class CopySelector {
     if (index == NONE) {
       index = claimFirst(primaryCount, isUndecided);
     }
-    IntPredicate isOpening = other -> isUnconfirmed(other) && !getLink(other).isSuspected(ServerLink.PING_INTERVAL);
+    IntPredicate isOpening =
+        other -> isUnconfirmed(other) && !getLink(other).isSuspected(ServerLink.PING_INTERVAL);
     if (index == NONE) {
       index =
           claimFirst(
@@ -88,16 +90,19 @@ final class CopySelector {
 
   /**
    * Returns the index of a candidate that is not {@code excluded}, and would at once take a copy
-   * that has {@code delay}; or {@link #NONE}. An opening connection keeps its turn, so that the slices of a group select the same spares.
+   * that has {@code delay}; or {@link #NONE}. An opening connection keeps its turn, so that the
+   * slices of a group select the same spares.
    */
   int claimReplacement(Delay delay, Predicate<ServerLink> excluded) {
-    int claimedIndex = claimFirst(
-        delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
-        acceptsCopy(Delay.NONE)
-            .and(candidates::isEligibleSpare)
-            .and(index -> !excluded.test(getLink(index)))
-            .and(index -> !getQueue(index).isCongested())
-            .and(this::checkResponsive).or(isConnecting(ServerLink.CONNECT_WAIT)));
+    int claimedIndex =
+        claimFirst(
+            delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
+            acceptsCopy(Delay.NONE)
+                .and(candidates::isEligibleSpare)
+                .and(index -> !excluded.test(getLink(index)))
+                .and(index -> !getQueue(index).isCongested())
+                .and(this::checkResponsive)
+                .or(isConnecting(ServerLink.CONNECT_WAIT)));
     return claimedIndex != NONE && isReady(claimedIndex) ? claimedIndex : NONE;
   }
 
@@ -130,7 +135,8 @@ final class CopySelector {
   }
 
   private boolean isAwaited(int index) {
-    return isUnconfirmed(index) && !(requiresAnswer && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
+    return isUnconfirmed(index)
+        && !(requiresAnswer && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
   }
 
   /** In a busy fleet, the server that shows no delay is often one that is unreachable. */

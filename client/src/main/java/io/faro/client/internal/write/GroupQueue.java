@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unsaved blocks of one candidate list. It starts slices while the windows of its servers have
- * room. The other blocks are pending: they have no server. If a slice loses its server, the next pending blocks are redirected with it, up to the largest slice. A whole backlog would exhaust the reserves of the servers.
- * Confined to the client's loop.
+ * room. The other blocks are pending: they have no server. If a slice loses its server, the next
+ * pending blocks are redirected with it, up to the largest slice. A whole backlog would exhaust the
+ * reserves of the servers. Confined to the client's loop.
  */
 final class GroupQueue {
   private final Pusher pusher;

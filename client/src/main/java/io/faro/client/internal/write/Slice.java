@@ -387,7 +387,11 @@ final class Slice {
 
   private CopySelector newSelector(List<Copy> keptCopies) {
     return new CopySelector(
-        candidates, link -> sender.getQueue(link, lostServer), watch, keptCopies, sender.getServers().hasRecentTimeout());
+        candidates,
+        link -> sender.getQueue(link, lostServer),
+        watch,
+        keptCopies,
+        sender.getServers().hasRecentTimeout());
   }
 
   private Copy newCopy(int candidateIndex, boolean sync) {
