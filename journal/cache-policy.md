@@ -68,3 +68,82 @@ at most 2.24 MB/s. The calculated rows assume an even load, and that no block is
 | Limit if no read misses: 5.24 / 2 | 2.62 |
 
 2.0 MB/s is 80% of the limit with an ideal cache. At 2.4 MB/s the writes alone take 92% of the bandwidth. No figure exists for a rate in between.
+
+## Each change's gain by itself
+
+`87e68cc` with temporary switches that each disable one change, and `5d580b9` with the read delay added to its benchmark:
+
+```sh
+bin/faro-bench upgrade --buffer-size 128m --read-delay 60s --period 30s --max-waves 8 --upgrade-timeout 190s --seed N
+```
+
+Five variants, pinned to 5 cores each, and one plain `upgrade` on 7 cores shared a 32-core virtual machine and its disk. Two such batches alternated, once
+for each seed. The first had both runs of 0.1.0, and the variants without the single copy, the surviving buffer, flush-ahead and the hedge budget. With
+seed 2, its CPUs waited 571 s in total for the host, against 15 to 87 s in the other batches. No job failed or gave a wrong answer.
+
+| Disabled | How | Effect, against all changes |
+|---|---|---|
+| Single cached copy | Every run is evicted oldest first, which also leaves nothing to hand over | **The largest.** Hits fall from 91-94% to 13-18%, and the p99 over each job's best time rises from 0.7-1.0 s to 2.0-2.9 s. The added p99 hides this on two seeds, because the reference is slower too. |
+| Cache handoff | No groups are sent to peers | The added p99 rises from 0.37-0.54 s to 0.79-0.90 s. Eight waves take 25-31 s instead of 83-106 s. |
+| Wave pacing | `DiskPacer` never blocks | 0.70-0.96 s, in 25-32 s. So the handoff gains little unless waves wait for it, and that wait is most of the upgrade. |
+| Surviving buffer | `buffer-directory=none` | **No gain in the added p99.** Without it the waves take 128-153 s, and the p99 over the best time is 1.2-1.4 s. |
+| Hedge budget | Every request hedges after 0.4 s; cancellation and replica selection remain | **No gain in delay.** Without it the served ratio is 1.05-1.06 instead of 1.02-1.03. |
+| Avoidance | No server of the next waves counts as full | **No clear gain.** The added p99 is 0.06-0.18 s higher on each seed, but the ranges overlap, and the p99 over the best time is not worse. |
+| Flush-ahead | No server flushes ahead | **No gain in delay,** and none that is clear in duration (95-127 s). |
+| Fair read queue | Reads go to the disk's threads in arrival order | **No gain,** even for jobs under 100 KB. Only 6-8% of the reads miss here. |
+
+Limits of this comparison:
+
+- Half the scale is a much milder load: 0.1.0 adds 1.8 to 3.2 s, against 13 to 18 s at full scale. The largest job is half as large, and only 8 of 20 servers
+  restart. A change without a gain here may have one at full scale, with host reboots or with a read delay of 300 s. None of these was compared.
+- With all changes, the noise between two undisturbed periods (1.0 to 1.7 s) exceeds the added p99. Only differences on all three seeds count above.
+
+Every run follows. Times are seconds, and hits and disk reads (MB/s per server) cover the upgrade. The job time is the undisturbed mean, less the read delay.
+
+| Variant | Seed | Added p99 | Maximum | p99 by bytes | p99 under 100 KB | p99 over best | Noise | Served ratio | Hits | Undisturbed hits | Upgrade | Job time | Disk reads |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| All changes | 1 | 0.54 | 5.35 | 5.35 | 0.22 | 1.01 | 1.65 | 1.027 | 93% | 94% | 106 | 8.58 | 0.24 |
+|  | 2 | 0.45 | 4.72 | 4.72 | 0.26 | 1.01 | 1.02 | 1.027 | 91% | 96% | 98 | 8.46 | 0.32 |
+|  | 3 | 0.37 | 2.19 | 2.19 | 0.22 | 0.66 | 0.99 | 1.022 | 94% | 96% | 83 | 8.46 | 0.34 |
+| No single cached copy | 1 | 0.52 | 1.21 | 1.12 | 0.25 | 2.00 | 1.25 | 1.062 | 13% | 2% | 65 | 9.25 | 1.30 |
+|  | 2 | 0.18 | 2.53 | 0.86 | 0.17 | 2.69 | 3.54 | 1.060 | 13% | 1% | 54 | 10.19 | 1.40 |
+|  | 3 | 1.56 | 8.31 | 8.31 | 0.63 | 2.90 | 3.77 | 1.062 | 18% | 3% | 67 | 8.96 | 1.28 |
+| No cache handoff | 1 | 0.82 | 2.74 | 1.79 | 0.50 | 1.09 | 0.82 | 1.027 | 87% | 95% | 25 | 8.55 | 0.22 |
+|  | 2 | 0.90 | 3.73 | 3.73 | 0.43 | 1.09 | 0.52 | 1.025 | 87% | 95% | 31 | 8.41 | 0.20 |
+|  | 3 | 0.79 | 1.73 | 1.73 | 0.58 | 1.38 | 1.92 | 1.025 | 88% | 96% | 25 | 8.57 | 0.20 |
+| No wave pacing | 1 | 0.72 | 2.76 | 2.76 | 0.49 | 1.05 | 0.69 | 1.027 | 90% | 96% | 28 | 8.51 | 0.57 |
+|  | 2 | 0.70 | 4.60 | 4.60 | 0.39 | 1.27 | 1.26 | 1.026 | 87% | 96% | 32 | 8.46 | 0.50 |
+|  | 3 | 0.96 | 1.95 | 1.95 | 0.81 | 1.29 | 1.10 | 1.029 | 93% | 95% | 25 | 8.42 | 0.61 |
+| No surviving buffer | 1 | 0.45 | 2.93 | 2.93 | 0.11 | 1.37 | 1.18 | 1.023 | 90% | 92% | 128 | 8.65 | 0.43 |
+|  | 2 | 0.35 | 3.92 | 3.92 | 0.17 | 1.30 | 2.27 | 1.025 | 91% | 93% | 153 | 8.92 | 0.40 |
+|  | 3 | 0.48 | 4.44 | 4.44 | 0.19 | 1.16 | 1.66 | 1.025 | 92% | 95% | 147 | 8.37 | 0.39 |
+| No hedge budget | 1 | 0.30 | 4.45 | 4.45 | 0.13 | 0.65 | 0.80 | 1.062 | 93% | 88% | 112 | 8.66 | 0.27 |
+|  | 2 | 0.34 | 1.17 | 1.17 | 0.22 | 0.90 | 2.68 | 1.060 | 90% | 92% | 83 | 9.04 | 0.36 |
+|  | 3 | 0.47 | 4.78 | 4.78 | 0.21 | 0.75 | 1.36 | 1.047 | 92% | 95% | 126 | 8.37 | 0.28 |
+| No avoidance | 1 | 0.72 | 2.02 | 2.02 | 0.51 | 0.79 | 0.89 | 1.027 | 94% | 95% | 87 | 8.51 | 0.34 |
+|  | 2 | 0.51 | 2.25 | 2.25 | 0.22 | 0.71 | 1.26 | 1.024 | 94% | 95% | 110 | 8.40 | 0.28 |
+|  | 3 | 0.47 | 4.53 | 4.53 | 0.39 | 0.75 | 1.33 | 1.024 | 93% | 96% | 107 | 8.53 | 0.30 |
+| No flush-ahead | 1 | 0.36 | 1.21 | 1.08 | 0.17 | 0.78 | 1.33 | 1.026 | 94% | 90% | 109 | 8.72 | 0.29 |
+|  | 2 | 0.25 | 1.29 | 0.69 | 0.15 | 0.96 | 3.32 | 1.028 | 93% | 91% | 95 | 9.07 | 0.31 |
+|  | 3 | 0.55 | 4.09 | 4.09 | 0.21 | 1.02 | 1.71 | 1.022 | 92% | 94% | 127 | 8.39 | 0.29 |
+| No fair read queue | 1 | 0.37 | 3.94 | 3.94 | 0.19 | 0.59 | 1.30 | 1.029 | 94% | 95% | 83 | 8.57 | 0.30 |
+|  | 2 | 0.83 | 5.85 | 5.85 | 0.17 | 1.37 | 1.89 | 1.024 | 92% | 96% | 128 | 8.39 | 0.27 |
+|  | 3 | 0.47 | 2.97 | 2.97 | 0.13 | 0.98 | 1.04 | 1.028 | 94% | 95% | 105 | 8.43 | 0.28 |
+| 0.1.0 | 1 | 2.15 | 4.52 | 4.31 | 0.37 | 3.37 | 0.92 | 1.449 | 17% | 18% | 55 | 8.70 | 1.78 |
+|  | 2 | 1.77 | 6.19 | 6.19 | 0.39 | 3.14 | 1.65 | 1.444 | 15% | 18% | 72 | 8.74 | 1.91 |
+|  | 3 | 3.17 | 7.99 | 7.99 | 0.48 | 4.32 | 0.92 | 1.453 | 15% | 20% | 72 | 8.49 | 1.96 |
+
+## Without a read delay
+
+The plain `bin/faro-bench upgrade` of the same batches, at full scale. **The added p99 is worse than that of 0.1.0 on every seed, and misses 0.5 s on two.**
+No read went to disk during the new version's upgrades, so cache misses are not the cause. The cause was not determined: the noise is of the same size, and
+the two versions ran beside different variants.
+
+| Commit | Seed | Added p99 | Maximum | p99 over best | Noise | Longest redirect | Longest read wait | Servers per group | Upgrade | Job time |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `5d580b9` | 1 | 0.30 | 0.40 | 0.33 | 0.58 | 0.25 | 0 | 3 | 59 | 13.15 |
+| | 2 | 0.37 | 8.24 | 0.38 | 1.68 | 0.66 | 1.04 | 3 | 56 | 13.52 |
+| | 3 | 0.30 | 0.91 | 0.30 | 0.41 | 0.13 | 0 | 3 | 55 | 13.22 |
+| `87e68cc` | 1 | 0.66 | 1.66 | 0.66 | 0.81 | 0.61 | 0.89 | 3 | 52 | 13.11 |
+| | 2 | 0.86 | 1.72 | 0.88 | 0.23 | 0.72 | 0.06 | 3 | 60 | 13.19 |
+| | 3 | 0.41 | 1.23 | 0.47 | 0.77 | 0.27 | 0 | 3 | 51 | 13.27 |
