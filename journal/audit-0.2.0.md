@@ -52,12 +52,12 @@ of 18 minutes. A run passes if it exits with 0. Commands are arguments of `bin/f
 ## Review
 
 Reading the read path, the write path, the surviving buffer, repair, deletions, upgrades and the Spark driver found no path to a wrong byte, a
-false acknowledgement or a deletion on missing information. Both violations below were found through changed tests, not by the runs.
+false acknowledgement or a deletion on missing information. Both violations below were found through changed tests. The runs' findings are under [Pass 2](#pass-2).
 
 | Violation | Evidence | Cause | State |
 |---|---|---|---|
 | **A read waited for an hour** at a connected server whose queue did not advance. The limit is 120 s. | The removed `timesOutWhileNoReplicaEverAnswers`: 3,601 s with either durability on `65d9d14` | Every pending request counted as an advancing queue. The two tests of that case had been replaced by a detected disk hang and a limit of 61 minutes. | Fixed in `bc6065f`: 120 s. Both tests are restored. |
-| **After a rack's power loss, writes took up to 8.6 s.** The limit of 5 s is not restricted to one server. | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` on `a977921`, with the fault's impact set back to `MASKED`: 19 seeds failed, with 28 slow writes in 1,511 faults | Silence timeouts run in sequence: 1.5 s on the open connection, then 2.5 s for a handshake with further candidates. `294aa07` had turned the fault into an outage after it failed. | The fault is `MASKED` again, and no write of these seeds takes over 5 s. **2 seeds still fail:** a job's waits sum to at most 5.8 s. See [receiver-grants.md](receiver-grants.md#a-racks-power-loss). |
+| **After a rack's power loss, writes took up to 8.6 s.** The limit of 5 s is not restricted to one server. | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` on `a977921`, with the fault's impact set back to `MASKED`: 19 seeds failed, with 28 slow writes in 1,511 faults | Silence timeouts run in sequence: 1.5 s on the open connection, then 2.5 s for a handshake with further candidates. `294aa07` had turned the fault into an outage after it failed. | The fault is `MASKED` again, and no write of these seeds takes over 5 s. **4 seeds still fail on `c0fa35b`:** the waits of 6 jobs sum to 5.0 to 6.6 s. See [receiver-grants.md](receiver-grants.md#a-racks-power-loss). |
 
 Two risks were not reproduced:
 
@@ -70,9 +70,9 @@ Two risks were not reproduced:
 |---|---|
 | The history checker, its limits, and the scenarios `overload`, `slow-restart`, `split-storm` | Unchanged. Attempts now select different group plans, which is stricter. The wire check does not know racks. |
 | `faults` and the simulation | Stricter: faults of the buffer handoff and of membership, and a count of the copies after each repair. A seed now draws other faults. Disk bit flips delete the surviving buffer first, so the damage is still read. |
-| The simulation's `rack-power-loss`, which is new | **Weaker than it was written:** see above |
+| The simulation's `rack-power-loss`, which is new | **Weaker than it was written** until `b970b06`, and `MASKED` again since: see above |
 | `timesOutWhileNoReplicaEverAnswers`, `timesOutOnceTheQueueStops` | **Weaker** until `bc6065f`, and as before since |
-| `movesAnOverdueRedirectBeyondThePinnedServers` | **Weaker:** 100 bytes for each partition instead of 300, with which it fails. Only one slice gets the priority of a redirect. |
+| `movesAnOverdueRedirectBeyondThePinnedServers` | **Weaker** until `b970b06`: 100 bytes for each partition instead of 300. It has 300 again. A lost slice passes the priority of a redirect to at most 256 KiB behind it. |
 | `full-buffer` | Its code is unchanged, but **the load is weaker:** it reached 87% and 68% dirty buffers, against 92% and 74% on 0.1.0. It reports that as a missed target. |
 | `holdsABufferUntilItsLastSliceIsSavedOrItsAttemptIsClosed` | Slightly weaker: four blocks in flight instead of three. It checks no guarantee. |
 | `nondeterministicPartitioningNeverGivesWrongAnswer` | Stricter: Spark 3.5 must now answer correctly instead of failing |
@@ -84,7 +84,65 @@ Two risks were not reproduced:
 | Copies in two racks; isolation between clusters; reads survive disk operations of up to 20 s | Stronger |
 | A writer that reaches only one rack saves one disk copy | Weaker for the loss of a disk in that case, until repair has copied it |
 | A crash during the wave that has the other copy delays reads for the whole restart | A new exclusion from the 5 s limit. `crash_during_upgrade` was always checked as an outage. |
-| Repair is late after a crash that follows a join within seconds | A new exclusion |
+| Repair is late if a server that is not watched crashes within about a second of a write | A new exclusion. `1127be3` removed the case of a join in the 10 s before, and the text now names the other cases. |
 | Shuffles from before a `coordinator recover` report unavailability instead of loss | A later error, but no false loss |
 | A client may ask a coordinator for the cluster map; a driver can register again | Neutral |
 | The 120 s exclude an advancing queue only at a server that holds the blocks | Stronger |
+
+The last product changes (`21be1ee`, `1127be3`, `b970b06`) were reviewed separately. They change which server gets a copy, the order of admission
+and when repair checks a group, but not when a block counts as saved. No path to a wrong answer, loss or hang was found, and no test is weaker.
+`21be1ee` adds no test. `1127be3` assumes that writers adopt a new cluster map within 10 s; the guarantees state that limit.
+
+## Pass 1
+
+On `0423a95`, with a machine of 8 cores for each group. **The raw output is lost,** so these figures cannot be checked.
+
+- No wrong byte, loss or hang was recorded, in 160 faults on real processes and 2,599 simulations.
+- 15 of the 17 runs exited with 0. Which two did not is not recorded.
+- `slow-restart`: a read waited 99.1 s. The target is 95 s, and the limit 120 s.
+- `full-buffer` reached only 87% and 68% dirty buffers.
+- `overload-64`: an attempt stalled for 12.3 s, against 5.2 s on 0.1.0.
+
+## Pass 2
+
+The final product commit is `c0fa35b`. The runs used a merge of its two branches, built before they landed, which differs from it only in `journal/`.
+Commands, seeds and limits were unchanged, and each ran once. `--dir` kept the logs, and `-XX:MaxRAM=32g` bounded the load generator.
+
+**All runs shared one machine of 32 cores** and its disk, with each other and with unrelated benchmarks. Each was pinned to 8 cores.
+From the last minutes of `faults-handoff` on, two runs shared each set of 8.
+
+| Run | Exit code | Result |
+|---|---|---|
+| `simulation` | **1** | 2,000 runs. In one, a job's waits summed to 5.05 s. |
+| `simulation-30` | 0 | 32 runs |
+| `simulation-crash` | 0 | No violation |
+| `overload-base` | 0 | No violation |
+| `overload-three` | **1** | 8 of 40 jobs got `DataLossException`. Redirects took at most 2.1 s. |
+| `overload-64` | 0 | No violation |
+| `overload-disk` | 0 | No violation |
+| `faults-plain` | 0 | 41 faults, 3,325 jobs |
+| `faults-handoff` | None | Did not finish |
+| `faults-spark3-tls` | None | Did not finish |
+| `compatibility` | None | Did not finish |
+| `idle-upgrade` | None | Did not finish |
+| `split-storm` | None | Did not finish |
+| `slow-restart` | None | Did not finish |
+| `full-buffer` | None | Did not finish |
+| `faults-spark4` | None | Did not finish |
+| `repair` | None | Did not finish |
+
+### Failed runs
+
+- **One server's power loss delayed a job by more than 5 s,** which breaks a limit of the guarantees, but none of the requirements.
+  `simulation --seed 6111312 --seeds 1 --log` replays it: 5,051 ms in total, and no single wait above 5 s. Not fixed.
+- **Three of six servers lost power at once, and blocks were lost.** The coordinator's log shows that the eight failed applications are those of the
+  `POWER_LOSS` burst. Each got an error that names the partition, and no wrong answer. The restart, pause and partition of three servers failed no job.
+  The guarantees exclude two domains that crash together, and [0.1.0 failed likewise](audit.md). The list should not have
+  expected exit code 0 from this command; it was run unchanged.
+
+### Runs outside the list
+
+| Run | Commit | Result |
+|---|---|---|
+| The three simulations and four `overload` runs, before the last changes | `87e68cc` | The same two failed: `simulation` with 5,015 ms in seed 6111458, also after one server's power loss, and `overload-three` with 8 jobs |
+| `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` | `c0fa35b` | No write above 5 s. A job's summed waits exceed 5 s in seeds 6310023, 6310170, 6310292 (6.6 s) and 6310298. |
