@@ -73,7 +73,7 @@ Two risks were not reproduced:
 | The simulation's `rack-power-loss`, which is new | **Weaker than it was written** until `b970b06`, and `MASKED` again since: see above |
 | `timesOutWhileNoReplicaEverAnswers`, `timesOutOnceTheQueueStops` | **Weaker** until `bc6065f`, and as before since |
 | `movesAnOverdueRedirectBeyondThePinnedServers` | **Weaker** until `b970b06`: 100 bytes for each partition instead of 300. It has 300 again. A lost slice passes the priority of a redirect to at most 256 KiB behind it. |
-| `full-buffer` | Its code is unchanged, but **the load is weaker:** it reached 87% and 68% dirty buffers, against 92% and 74% on 0.1.0. It reports that as a missed target. |
+| `full-buffer` | 0 | 94% and 73% dirty, which meets the target. Redirect 1.0 s. |
 | `holdsABufferUntilItsLastSliceIsSavedOrItsAttemptIsClosed` | Slightly weaker: four blocks in flight instead of three. It checks no guarantee. |
 | `nondeterministicPartitioningNeverGivesWrongAnswer` | Stricter: Spark 3.5 must now answer correctly instead of failing |
 | The tests of the write window, the preloader and `MemoryBudget`; `prefersTheReplicaThatHasNotRestarted` | Their mechanisms were replaced. The new tests cover the same cases for grants, the cache, `PushAdmission` and replica selection. |
@@ -115,24 +115,31 @@ From the last minutes of `faults-handoff` on, two runs shared each set of 8.
 |---|---|---|
 | `simulation` | **1** | 2,000 runs. In one, a job's waits summed to 5.05 s. |
 | `simulation-30` | 0 | 32 runs |
-| `simulation-crash` | 0 | No violation |
-| `overload-base` | 0 | No violation |
+| `simulation-crash` | 0 | 308 runs |
+| `overload-base` | 0 | Redirect 1.8 s; an attempt stalled for 3.0 s |
 | `overload-three` | **1** | 8 of 40 jobs got `DataLossException`. Redirects took at most 2.1 s. |
-| `overload-64` | 0 | No violation |
-| `overload-disk` | 0 | No violation |
+| `overload-64` | 0 | Redirect 1.8 s; an attempt stalled for 5.4 s |
+| `overload-disk` | 0 | Redirect 2.7 s on the wire, and 3.5 s as reported by the client |
 | `faults-plain` | 0 | 41 faults, 3,325 jobs |
-| `faults-handoff` | None | Did not finish |
-| `faults-spark3-tls` | None | Did not finish |
-| `compatibility` | None | Did not finish |
-| `idle-upgrade` | None | Did not finish |
-| `split-storm` | None | Did not finish |
-| `slow-restart` | None | Did not finish |
-| `full-buffer` | None | Did not finish |
-| `faults-spark4` | None | Did not finish |
-| `repair` | None | Did not finish |
+| `faults-handoff` | 0 | 47 faults, 3,768 jobs |
+| `faults-spark3-tls` | 0 | 41 faults, 4,459 jobs, 318 Spark jobs |
+| `compatibility` | 0 | 1,258 Java jobs and 456 Spark jobs of both versions |
+| `idle-upgrade` | **1** | No failed job of 1,695. Two writes took 6.7 and 9.3 s, and there were 46 violations of the job delay limit. |
+| `split-storm` | **1** | No failed job or reassignment request. A redirect took 33.1 s, and a group spread to 20 servers. |
+| `slow-restart` | 0 | Read wait 98.3 s, which misses the target of 95 s. None of 5,518 duplicates was delivered. |
+| `full-buffer` | 0 | 94% and 73% dirty, which meets the target. Redirect 1.0 s. |
+| `faults-spark4` | 0 | 41 faults, 3,939 jobs, 308 Spark jobs |
+| `repair` | 0 | 1.3 GB copied in 8.0 s |
 
 ### Failed runs
 
+All 17 ran, and 13 exited with 0. None had a wrong answer or a hang.
+
+- **`split-storm` and `idle-upgrade` exceeded the redirect limit of the requirements.** To finish in time, the auditor had put `split-storm` on the cores of
+  `compatibility`, and `idle-upgrade` on those of `faults-spark3-tls`. That was a mistake, since the limit excludes clients that are starved of CPU; the load
+  average was 86 and 102 when they ended. Both slow writes of `idle-upgrade` began 55 s after its last upgrade, with no fault active, while three other runs
+  shared the disk. Contention is the likely cause, but it was not traced, and `faults-spark3-tls` passed at the same time. Both count as failed.
+  Diagnostic runs on cores of their own are in the last table, as far as they finished.
 - **One server's power loss delayed a job by more than 5 s,** which breaks a limit of the guarantees, but none of the requirements.
   `simulation --seed 6111312 --seeds 1 --log` replays it: 5,051 ms in total, and no single wait above 5 s. Not fixed.
 - **Three of six servers lost power at once, and blocks were lost.** The coordinator's log shows that the eight failed applications are those of the
