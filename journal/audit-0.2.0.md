@@ -153,3 +153,5 @@ All 17 ran, and 13 exited with 0. None had a wrong answer or a hang.
 |---|---|---|
 | The three simulations and four `overload` runs, before the last changes | `87e68cc` | The same two failed: `simulation` with 5,015 ms in seed 6111458, also after one server's power loss, and `overload-three` with 8 jobs |
 | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` | `c0fa35b` | No write above 5 s. A job's summed waits exceed 5 s in seeds 6310023, 6310170, 6310292 (6.6 s) and 6310298. |
+| `split-storm`, alone on 8 cores | `87e68cc` | Exit code 0. Redirect 0.57 s, at most 3 servers for a group. |
+| `split-storm`, alone on 8 cores | `c0fa35b` | Exit code 0. Redirect 0.81 s, at most 3 servers for a group. |
