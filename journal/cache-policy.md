@@ -53,6 +53,20 @@ cache admitted little until its oldest runs were read.
 
 With seed 1 on an earlier commit, the added p99 was 0.27 s with host reboots of 90 s, and 0.66 s at 2.0 MB/s per server. 2.4 MB/s overloaded the disks.
 
+Later commits are worse above the peak load, and in the maximum. [performance.md](../docs/performance.md#upgrade) has their runs: `521afea` with reboots and at
+2.0 MB/s, and `87e68cc` at 1.45 and 1.75 MB/s. At 2.0 MB/s with seed 1, on the same 16 shared cores:
+
+| Commit | Added p99, s | Maximum, s | Noise, s | Backlog growth, s/min | Hits | Upgrade, s |
+|---|---|---|---|---|---|---|
+| `90e3337` | 2.4 | 9.8 | 1.2 | 0.02 | 55% | 202 |
+| `521afea` | 8.7 | 78 | 0.62 | 0.08 | 57% | 599 |
+
+On `521afea`, the upgrade raised the disk reads from 0.58 to 0.87 MB/s, the writes fell to 3.74 MB/s against 4.15 pushed, and buffers reached 92% dirty. The commits between
+were not bisected. The first suspect is `5eae5c0`, with which each wave waits for standby loads even on saturated disks.
+
+Three runs with a read delay of 300 s are invalid: they filled the test machines' 24 GB of disk, and 278 to 396 jobs failed with `OutOfSpaceException`. Their added
+p99 was 2.3, 2.8 and 5.7 s. With enough space, seed 1 had 1.0 s on `87e68cc`. Four reboot runs that saturated 16 shared cores were stopped without a result. Runs of 0.1.0 with reboots and with 300 s did not finish in time.
+
 ## Disk roofline
 
 A disk's 5 MiB/s (5.24 MB/s) are shared by two writes of each byte and by the reads that miss. A buffer of 256 MiB that holds each block for 120 s serves
@@ -62,7 +76,8 @@ at most 2.24 MB/s. The calculated rows assume an even load, and that no block is
 |---|---|
 | The profile's peak | 1.45 |
 | Limit if every read misses: 5.24 / 3 | 1.75 |
-| **Measured: an upgrade adds 0.66 s** | **2.0** |
+| **Measured on `87e68cc`: an upgrade adds 0.55 to 0.87 s** | **1.75** |
+| **Measured: 0.66 s on an early commit, 7.9 to 9.5 s on `521afea`** | **2.0** |
 | **Measured: overloaded** | **2.4** |
 | Limit with an ideal cache: (5.24 + 2.24) / 3 | 2.49 |
 | Limit if no read misses: 5.24 / 2 | 2.62 |

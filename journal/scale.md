@@ -200,3 +200,118 @@ The order is part of the format. It is the same for 20,000 random maps, and 400 
 The overload of 400 servers and the run on 1,000 machines have not been repeated with the write window. A repeat needs exactly
 400 servers, so that a domain is one wave. With a recorded load of `disk` durability the coordinator spaces the waves, so
 three waves with 90 s restarts need about 900 s of load.
+
+## The published figures of 0.1.0
+
+All of these runs read from memory.
+
+### On one machine
+
+20 servers of the small profile (256 MiB buffer, 5 MiB/s disk) at peak load, restarted in 20 waves.
+
+```sh
+bin/faro-bench upgrade [--restart-delay 90s] [--engine spark --jobs-per-s-per-server 0.25]
+```
+
+| | Target | Client, 0 s restarts | Spark 3.5, 0 s restarts | Client, 90 s restarts | Spark 3.5, 90 s restarts |
+|---|---|---|---|---|---|
+| Machine | | 32 cores | 32 cores | 8 cores | 20 of the 32 cores |
+| Jobs that overlap the upgrade | | 603 | 355 | 18,671 | 9,392 |
+| Added delay, p50 | | 0.00 s | 0.00 s | -0.01 s | -0.04 s |
+| Added delay, p99 | 0.5 s | 0.04 s (0.03-0.07) | 0.12 s | 0.06 s | 0.47 s |
+| ... jobs under 100 KB | | 0.03 s | 0.06 s | 0.05 s | 0.33 s |
+| ... jobs from 100 KB to 10 MB | | 0.03 s | 0.12 s | 0.06 s | 0.67 s |
+| ... jobs over 10 MB | | 1.12 s (0.74-1.66) | 0.18 s | 0.07 s | 5.3 s |
+| Noise between undisturbed periods, p99 | | 0.09 s | 0.10 s | 0.42 s | 0.14 s |
+| Longest write redirect | 1 s | 0.06 s | | 0.05 s | |
+| Longest read wait | 1 s | 0.01 s (**2.1 s** in one earlier run) | | 0 s | |
+| Most servers of one partition group | 3 | 3 | | 3 | |
+| Duration | 120 s; 1,920 s | 47 s | 55 s | 1,853 s | 1,863 s |
+
+The first column is the median of three runs. The other columns, and all runs on
+separate machines, predate the write window. The last column is of release 0.1.0. Spark runs do not observe the client, so they have no waits. The read wait is the
+time without an available replica; a replica that is only slow shows in the added delay, unless the other is down.
+A large job that outlives the restart of one replica can read from a saturated disk: such reads took up to 4.7 s, in a run whose read wait was 0.
+
+### On separate machines
+
+Each server has its own one-core virtual machine and the small profile. Three two-core coordinators and 4, 40 or 58
+four-core load machines share a tunnelled network with a 3 ms round trip; processor speeds differ by up to a factor
+of 2. The load is `upgrade` in [shards](../docs/benchmarks.md#on-several-machines) at peak rate, and the upgrade installs a second
+build of the same source on servers and coordinators.
+
+| | Target | 40 servers | 400 servers | 932 servers, release 0.1.0 |
+|---|---|---|---|---|
+| Wave size | | 2 | 20 | 47 |
+| Applications, open map attempts | | 300, 1,923 | 3,000, 17,470 | 3,514, 45,163 |
+| Jobs that overlap the upgrade | | 2,172 | 25,847 | 67,242 |
+| Added delay, p99 | 0.5 s | 0.29 s | 0.31 s | 0.32 s |
+| ... jobs over 10 MB | | 0.74 s | 1.03 s | 0.68 s |
+| Added delay, maximum | | 1.0 s | 1.4 s | 6.3 s |
+| Noise between undisturbed periods, p99 | | 0.25 s | 0.31 s | 0.41 s |
+| Longest write redirect | 1 s | 0.68 s | 0.57 s | **3.3 s** |
+| Longest read wait | 1 s | **1.9 s** | 0.50 s | **1.6 s** |
+| Most servers of one partition group | 3 | 3 | 3 | **4** |
+| Duration | 120 s | 95 s | 115 s | **282 s** |
+| Pushed per server, both copies | | 2.85 MB/s | 2.78 MB/s | 3.09 MB/s |
+
+The read waits on 40 and 932 servers also count slow replicas, so they are not comparable with that on 400. The load is
+open-loop: the last row shows that the fleet kept up, not its limit. A wave waits for its slowest server, and the first wave
+has not flushed ahead. One of the 932 machines failed during the run; the upgrade skipped it.
+
+![Timeline of an upgrade of 400 servers](../docs/images/upgrade-400.svg)
+
+![Timeline of an upgrade of 932 servers](../docs/images/upgrade-932.svg)
+
+Spark 3.5 with executors on three machines ran 9,549 jobs through an upgrade of 40 servers with 90 s restarts, in 1,894 s.
+The added p99 was **1.16 s**, and the noise 1.13 s.
+
+### Under overload
+
+`--burst-size 150m --max-waves 3 --restart-delay 90s` on 401 servers: a burst larger than all buffers, and a wave of 20 while
+the fleet was 75% dirty and its fullest server 95%. Later, the leading coordinator and one server lost power.
+
+| | Promise | Measured |
+|---|---|---|
+| Longest write redirect, until saved | 5 s | **5.9 s**, in the first 8 s of the burst, before the wave |
+| Longest read wait | 120 s | 18 s |
+| Added delay, p99: jobs under 100 KB, over 10 MB | | 0.76 s, 57 s |
+| Most servers of one partition group | | 7 |
+| History of 9,483 recorded jobs | No violation | No wrong answer or failure; **70 waits over 5 s** |
+
+## 0.2.0, with a read delay of 120 s
+
+| Run | Added p99, s | Maximum | Noise | Served ratio | Hits | Duration, s |
+|---|---|---|---|---|---|---|
+| 40 one-core servers, 4 Spark shards, restart of `5d580b9` | 70.7 | 113 | 2.4 | 1.40 | 6% | 512 |
+| The same with 3 of the 4 shards, and tasks that woke every 5 ms | 20.2 | 56 | | | | 515 |
+| 40 one-core servers, 4 Spark shards, restart of `90e3337` | 0.72 | 3.5 | 0.41 | 1.02 | 96% | 122 |
+| 21 servers on 6 cores, half Spark, upgrade from `5d580b9` to `521afea` | 4.8 | 16 | 3.7 | 1.05 | 21% | 328 |
+| 400 servers on 120 cores, half Spark, restart of `87e68cc` | 9.1 | 87 | 1.8 | 1.12 | 97% | Over 774 |
+
+One load machine of the first run was CPU-bound; shard 0 alone had 21.4 s. The builds of `5d580b9` had the read delay added to their benchmark, and a
+statistic added to their heartbeat. Only the last run had a failed job.
+
+A rehearsal on 40 servers (`65d9d14`) had a burst of 150 MB for each server, three waves of 90 s restarts, and a power loss of a server and of the leader. Its
+777 recorded jobs had no violation. The power loss truncated a class archive, and the JVM then crashed with SIGBUS at each start. Archives are now
+synchronized to disk, and deleted after a failed start.
+
+A restart of 400 one-core servers (`bd348e7`) completed in about 520 s, but its recordings were lost with the machines.
+
+### The failed run on 400 servers
+
+Too few cores were left for a repeat, so 392 servers ran 14 to a machine of 4 cores, and 8 alone. Two shards shared each load machine of 5 cores and 20 GB:
+20 of the Java client and 20 of Spark. One more Spark shard added a shuffle of 2 GiB with 400 maps in each period. The seed was 4.
+
+- **The sizing was wrong.** In the rehearsal on 21 servers, a server and its tunnel took 0.16 to 0.2 cores. Among 400, the one sampled server that ran alone took 0.35, and
+  the one sampled shared machine was about 90% busy before the upgrade and 95% during it. The disks were not the limit: they wrote 3.0 and read 0.26 MB/s.
+- **Promises broke.** The longest redirect of the shards was 5.01 s, and one group reached 14 servers. A recorded load of 392 jobs had 5 redirects and 19 job
+  delays over 5 s, and no wrong answer or failed read. The longest read wait was 54 s.
+- **Load processes ran out of memory.** One Spark driver exited 178 s into the upgrade, when its machine had no free memory, which failed 1,525 jobs. On a
+  Java load machine, the CPU was saturated, the free memory fell from 13 GB to 0 in five minutes, and one process was killed. Four more shards had not finished when the machines were released.
+  **The cause is not known.** The load is open-loop, so a slow process accumulates jobs, each with its own buffers. A leak or a retry storm in the client is not excluded.
+- **Waves took 33 to 58 s.** At the timeout, the upgrade waited for 4 KB of under-replicated blocks. On one machine, each server's repair queue
+  filled and emptied about 300 times, presumably for single copies that writers had saved while their other candidates were late.
+
+A repeat needs one core for each server, and heap and direct memory samples of the load processes. The upgrade of 400 servers from 0.1.0, the faults
+on 400 servers and the run on 1,000 machines have not been made with 0.2.0.
