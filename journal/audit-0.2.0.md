@@ -155,3 +155,5 @@ All 17 ran, and 13 exited with 0. None had a wrong answer or a hang.
 | `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` | `c0fa35b` | No write above 5 s. A job's summed waits exceed 5 s in seeds 6310023, 6310170, 6310292 (6.6 s) and 6310298. |
 | `split-storm`, alone on 8 cores | `87e68cc` | Exit code 0. Redirect 0.57 s, at most 3 servers for a group. |
 | `split-storm`, alone on 8 cores | `c0fa35b` | Exit code 0. Redirect 0.81 s, at most 3 servers for a group. |
+| `split-storm`, alone on 8 cores | `c0fa35b` | Exit code 0. Redirect 0.51 s, at most 3 servers for a group. |
+| `idle-upgrade`, alone on 8 cores | `c0fa35b` | Exit code 1. 56 violations in 1,695 jobs. |
