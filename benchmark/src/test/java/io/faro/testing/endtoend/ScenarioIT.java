@@ -58,7 +58,8 @@ class ScenarioIT {
         runScenario("large-buffer", "--shuffles=1", "--buffer-size=2g", QUICK_START_OPTION);
 
     assertThat(report.get("jobs").asInt()).isEqualTo(1);
-    assertThat(report.get("dirty_gb").asDouble()).isBetween(0.09, 0.11);
+    // Full runs are flushed at once, so only the last run of the 0.1 GB is certain to be dirty.
+    assertThat(report.get("dirty_gb").asDouble()).isStrictlyBetween(0.0, 0.11);
     assertThat(List.of("flush_gb_per_s", "planned_recovery_s", "crash_recovery_s"))
         .allSatisfy(name -> assertThat(report.get(name).asDouble()).as(name).isPositive());
   }
