@@ -135,11 +135,13 @@ From the last minutes of `faults-handoff` on, two runs shared each set of 8.
 
 All 17 ran, and 13 exited with 0. None had a wrong answer or a hang.
 
-- **`split-storm` and `idle-upgrade` exceeded the redirect limit of the requirements.** To finish in time, the auditor had put `split-storm` on the cores of
-  `compatibility`, and `idle-upgrade` on those of `faults-spark3-tls`. That was a mistake, since the limit excludes clients that are starved of CPU; the load
-  average was 86 and 102 when they ended. Both slow writes of `idle-upgrade` began 55 s after its last upgrade, with no fault active, while three other runs
-  shared the disk. Contention is the likely cause, but it was not traced, and `faults-spark3-tls` passed at the same time. Both count as failed.
-  Diagnostic runs on cores of their own are in the last table, as far as they finished.
+- **`split-storm` exceeded the redirect limit.** To finish in time, the auditor had put it on the cores of `compatibility`. That was a mistake, since the
+  limit excludes clients that are starved of CPU. It counts as failed. Alone on 8 cores it passed both times: see the last table.
+- **`idle-upgrade` fails reproducibly, at the end of its load.** The first guess, contention with `faults-spark3-tls` on the same cores, was wrong: it
+  failed alone too. In both histories, the writes and `replicated` reads above 3 s all begin at about 420 s, a minute after the last upgrade, with no fault active.
+  `record-load` then finishes all idle jobs at once: 1,530 reads start within 20 s, instead of 340, on disks of 8 MiB/s. Two `disk` writes took up to 9.5 s,
+  and reads waited up to 11.8 s. Queueing at the disks is the likely cause; it was not traced. No server was stopping, so these writes were not redirects,
+  although the checker reports them as `WRITE_REDIRECT_LIMIT`. Not fixed, and not compared with 0.1.0.
 - **One server's power loss delayed a job by more than 5 s,** which breaks a limit of the guarantees, but none of the requirements.
   `simulation --seed 6111312 --seeds 1 --log` replays it: 5,051 ms in total, and no single wait above 5 s. Not fixed.
 - **Three of six servers lost power at once, and blocks were lost.** The coordinator's log shows that the eight failed applications are those of the
