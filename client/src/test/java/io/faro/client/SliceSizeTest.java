@@ -115,6 +115,22 @@ class SliceSizeTest extends ClientTestBase {
     assertThat(writer.getBufferedBytes()).isZero();
   }
 
+  @Test
+  void usesLittleMemoryForSmallUnsavedBlocks() {
+    startCluster(3);
+    servers.forEach(server -> server.holdsAcknowledgements = true);
+    MapWriter writer = client.newWriter(handle, 0);
+
+    for (int index = 0; index < 100; index++) {
+      writeRandomBytes(writer, 0, 0, 500);
+      assertThat(writer.flush()).isNotDone();
+    }
+
+    assertThat(writer.getBufferedBytes()).isBetween(100 * 500L, 100 * 5000L);
+    writer.close();
+    scheduler.runFor(Duration.ofMillis(100));
+  }
+
   private static int getByteCount(PushRequest push) {
     return push.getSlicesList().stream().mapToInt(PushSlice::getByteCount).sum();
   }

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AttemptWriter implements MapWriter {
   private static final int MIN_BUFFER_BYTES = 4 << 10;
-  private static final int INITIAL_BUFFER_BYTES = 32 << 10;
   private static final int GROWTH_FACTOR = 8;
 
   private final Pusher pusher;
@@ -46,7 +45,7 @@ public final class AttemptWriter implements MapWriter {
   /** The capacity that a buffer may keep while other groups are written. */
   private int shareBytes;
 
-  private int initialBufferBytes = INITIAL_BUFFER_BYTES;
+  private int initialBufferBytes = MIN_BUFFER_BYTES;
   private int currentGroupIndex = -1;
 
   /** The bytes that were appended in a row to the current group, and to the one before. */
