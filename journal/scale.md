@@ -309,9 +309,20 @@ Too few cores were left for a repeat, so 392 servers ran 14 to a machine of 4 co
   delays over 5 s, and no wrong answer or failed read. The longest read wait was 54 s.
 - **Load processes ran out of memory.** One Spark driver exited 178 s into the upgrade, when its machine had no free memory, which failed 1,525 jobs. On a
   Java load machine, the CPU was saturated, the free memory fell from 13 GB to 0 in five minutes, and one process was killed. Four more shards had not finished when the machines were released.
-  **The cause is not known.** The load is open-loop, so a slow process accumulates jobs, each with its own buffers. A leak or a retry storm in the client is not excluded.
+  The next section has the cause.
 - **Waves took 33 to 58 s.** At the timeout, the upgrade waited for 4 KB of under-replicated blocks. On one machine, each server's repair queue
   filled and emptied about 300 times, presumably for single copies that writers had saved while their other candidates were late.
 
-A repeat needs one core for each server, and heap and direct memory samples of the load processes. The upgrade of 400 servers from 0.1.0, the faults
-on 400 servers and the run on 1,000 machines have not been made with 0.2.0.
+### Why the load processes grew
+
+One Java shard ran against 400 servers in one JVM, and was stopped for three quarters of every 100 ms. It needs about one core.
+
+| After 135 s | Open attempts | Unsaved buffers | Copies for each slice | Direct memory | For each buffer |
+|---|---|---|---|---|---|
+| Not starved | | | | 0.1 GB | |
+| Starved, first buffer of 32 KiB | 6,470 | 62,555 | 2.0 | 2.3 GB | 38 KB |
+| Starved, first buffer of 8 times its first block, at least 4 KiB | 9,702 | 100,127 | At most 2 | 1.8 GB | 19 KB |
+
+Neither a leak nor a retry storm: the open-loop harness has no task slots, so a slow process accumulates attempts, and each stays within its own limit. An executor has
+as many attempts as cores. The client made it worse, because a flush of about 1 KB for each group kept a buffer of 32 KiB. The Spark drivers had a heap limit of 8 GB each,
+two to a machine of 20 GB, and 1,024 task threads.
