@@ -25,6 +25,12 @@ public final class ClientOptions {
           null,
           "File of the client credential, which may register applications. Required on the driver.");
 
+  /**
+   * {@code disk} halves the traffic and the stored bytes. It is off because reads then wait out a
+   * restart, which multiplies an upgrade's delay by 11 to 23, and a destroyed disk loses data. Turn
+   * it on when traffic or disk space limits a fleet that rarely restarts. See
+   * journal/replication-path.md.
+   */
   public static final Option<Durability> DURABILITY =
       new Option<>(
           "durability",

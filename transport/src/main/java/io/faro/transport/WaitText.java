@@ -1,7 +1,6 @@
 package io.faro.transport;
 
 import io.faro.transport.proto.ApplicationStatus;
-import io.faro.transport.proto.WaitTimes;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -10,14 +9,6 @@ public final class WaitText {
   private static final int LISTED_ENTRY_COUNT = 5;
 
   private WaitText() {}
-
-  public static long sumMillis(WaitTimes waits) {
-    return waits.getFlowControlMillis()
-        + waits.getWriteRedirectMillis()
-        + waits.getReadUnavailableMillis()
-        + waits.getFetchMillis()
-        + waits.getPushMillis();
-  }
 
   /** Returns the shuffles with the longest waits, as in {@code shuffle 3 (1.5s)}. */
   public static String formatShuffles(ApplicationStatus application) {
