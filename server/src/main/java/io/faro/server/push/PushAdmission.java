@@ -1,5 +1,6 @@
 package io.faro.server.push;
 
+import io.faro.server.request.WaiterDispatcher;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ final class PushAdmission {
   private final LongSupplier freeBytes;
   private final LongUnaryOperator dirtyBytesByApplication;
   private final long reserveBytes;
+  private final WaiterDispatcher dispatcher = new WaiterDispatcher(this, this::pollGrant);
   private final Map<FlowKey, Flow> flows = new HashMap<>();
 
   /** A request that expires and is repeated keeps its position. Emptied with the queue. */
@@ -89,8 +91,6 @@ final class PushAdmission {
 
   /** The used part of the reserve. Each other admission repays its size, or half of freed space. */
   private long borrowedBytes;
-
-  private boolean serving;
 
   /** {@code freeBytes} gives the space that is not dirty, including this object's reservations. */
   PushAdmission(
@@ -163,26 +163,7 @@ final class PushAdmission {
 
   /** Serves the waiting requests that fit. Call it when the buffer has gained free space. */
   void serveWaiters() {
-    synchronized (this) {
-      // A served request may release its reservation at once; the flag prevents recursion.
-      if (serving || waiters.isEmpty()) {
-        return;
-      }
-      serving = true;
-    }
-    while (true) {
-      Waiter waiter;
-      Reservation reservation;
-      synchronized (this) {
-        waiter = pollWaiter();
-        if (waiter == null) {
-          serving = false;
-          return;
-        }
-        reservation = newReservation(waiter.applicationId, waiter.byteCount, waiter.isRedirect());
-      }
-      waiter.result.complete(reservation);
-    }
+    dispatcher.serveWaiters();
   }
 
   /** Fails the requests that are no longer needed, and serves the others. */
@@ -225,12 +206,14 @@ final class PushAdmission {
         : 0;
   }
 
-  private @Nullable Waiter pollWaiter() {
+  private @Nullable Runnable pollGrant() {
     Waiter waiter = waiters.peek();
+    if (waiter == null) {
+      return null;
+    }
     long availableBytes = getAvailableBytes();
     long heldBytes = expiredHead == null ? 0 : expiredHead.byteCount;
-    if (waiter == null
-        || waiter.byteCount
+    if (waiter.byteCount
             > (waiter.isRedirect()
                 ? availableBytes
                 : subtractReserve(availableBytes - heldBytes))) {
@@ -243,7 +226,8 @@ final class PushAdmission {
     } else {
       ordinaryTag = Math.max(ordinaryTag, waiter.finishTag);
     }
-    return waiter;
+    Reservation reservation = newReservation(waiter.applicationId, waiter.byteCount, waiter.isRedirect());
+    return () -> waiter.result.complete(reservation);
   }
 
   private void failWaiters(boolean all, RpcException failure) {

@@ -1,5 +1,6 @@
 package io.faro.server.read;
 
+import io.faro.server.request.WaiterDispatcher;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayDeque;
@@ -36,6 +37,7 @@ final class MemoryBudget {
       CompletableFuture<Reservation> result) {}
 
   private final long capacityBytes;
+  private final WaiterDispatcher dispatcher = new WaiterDispatcher(this, this::pollGrant);
 
   /** An application that gets a grant moves to the end, so equal ones take turns. */
   private final Map<Long, Deque<Waiter>> waitersByApplication = new LinkedHashMap<>();
@@ -44,7 +46,6 @@ final class MemoryBudget {
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
   private long reservedBytes;
   private long queuedHeapBytes;
-  private boolean serving;
 
   MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -77,7 +78,7 @@ final class MemoryBudget {
       waitersByApplication.computeIfAbsent(applicationId, key -> new ArrayDeque<>()).add(waiter);
       addQueuedHeapBytes(applicationId, waiter.heapBytes);
     }
-    serveWaiters();
+    dispatcher.serveWaiters();
     return waiter.result;
   }
 
@@ -95,7 +96,7 @@ final class MemoryBudget {
       abandoned.forEach(waiter -> addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes));
     }
     abandoned.forEach(MemoryBudget::failAbandonedWaiter);
-    serveWaiters();
+    dispatcher.serveWaiters();
   }
 
   synchronized long getReservedBytes() {
@@ -106,35 +107,7 @@ final class MemoryBudget {
     return waitersByApplication.values().stream().mapToInt(Deque::size).sum();
   }
 
-  private void serveWaiters() {
-    synchronized (this) {
-      // A grant may release its reservation at once; the flag prevents unbounded recursion.
-      if (serving || waitersByApplication.isEmpty()) {
-        return;
-      }
-      serving = true;
-    }
-    while (true) {
-      Waiter waiter;
-      Reservation reservation;
-      synchronized (this) {
-        waiter = pollWaiter();
-        if (waiter == null) {
-          serving = false;
-          return;
-        }
-        reservation = new Reservation(waiter.applicationId, waiter.byteCount);
-      }
-      if (waiter.isNeeded.getAsBoolean()) {
-        waiter.result.complete(reservation);
-      } else {
-        reservation.release();
-        failAbandonedWaiter(waiter);
-      }
-    }
-  }
-
-  private @Nullable Waiter pollWaiter() {
+  private @Nullable Runnable pollGrant() {
     if (waitersByApplication.isEmpty()) {
       return null;
     }
@@ -151,7 +124,17 @@ final class MemoryBudget {
       waitersByApplication.put(waiter.applicationId, waiters);
     }
     addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes);
-    return waiter;
+    Reservation reservation = new Reservation(waiter.applicationId, waiter.byteCount);
+    return () -> completeWaiter(waiter, reservation);
+  }
+
+  private static void completeWaiter(Waiter waiter, Reservation reservation) {
+    if (waiter.isNeeded.getAsBoolean()) {
+      waiter.result.complete(reservation);
+    } else {
+      reservation.release();
+      failAbandonedWaiter(waiter);
+    }
   }
 
   private boolean fits(Waiter waiter) {
@@ -207,7 +190,7 @@ final class MemoryBudget {
         byteCount -= releasedBytes;
         addReservedBytes(applicationId, -releasedBytes);
       }
-      serveWaiters();
+      dispatcher.serveWaiters();
     }
 
     /** Returns the memory to the budget. Idempotent. */
