@@ -136,6 +136,43 @@ class PushAdmissionTest {
   }
 
   @Test
+  void keepsTheFreedSpaceForARequestThatExpiresAtTheHead() {
+    CompletableFuture<Reservation> next = expireHeadWithFreedSpace();
+    assertThat(next).isNotDone();
+
+    flush(1);
+    CompletableFuture<Reservation> repeated = request(1, 50, Kind.ORDINARY);
+    admission.serveWaiters();
+    assertThat(repeated).isCompleted();
+
+    flush(29);
+    assertThat(next).isNotDone();
+    flush(1);
+    assertThat(next).isCompleted();
+  }
+
+  @Test
+  void releasesTheSpaceOfAnExpiredHeadThatIsNotRepeated() {
+    CompletableFuture<Reservation> next = expireHeadWithFreedSpace();
+    assertThat(next).isNotDone();
+
+    admission.expireWaiters();
+
+    assertThat(next).isCompleted();
+  }
+
+  @Test
+  void givesTheSpaceOfAnExpiredHeadToAWaitingRedirect() {
+    expireHeadWithFreedSpace();
+    CompletableFuture<Reservation> redirect = request(1, 150, Kind.REDIRECT);
+    assertThat(redirect).isNotDone();
+
+    flush(1);
+
+    assertThat(redirect).isCompleted();
+  }
+
+  @Test
   void failsOnlyTheRequestsThatAreNoLongerNeeded() {
     fillBuffer(1);
     CompletableFuture<Reservation> abandoned = admission.reserve(1, 1, Kind.ORDINARY, () -> false);
@@ -186,6 +223,18 @@ class PushAdmissionTest {
     for (long applicationId : applicationIds) {
       assertThat(request(applicationId, 900 / applicationIds.length, Kind.ORDINARY)).isCompleted();
     }
+  }
+
+  /** Expires a request for 50 bytes when 49 are free, and returns the next one, for 30 bytes. */
+  private CompletableFuture<Reservation> expireHeadWithFreedSpace() {
+    fillBuffer(1, 2);
+    request(2, 30, Kind.ORDINARY);
+    CompletableFuture<Reservation> head = admission.reserve(1, 50, Kind.ORDINARY, () -> false);
+    CompletableFuture<Reservation> next = request(2, 30, Kind.ORDINARY);
+    flush(30 + 49);
+    admission.expireWaiters();
+    assertThat(head).isCompletedExceptionally();
+    return next;
   }
 
   private void flush(int byteCount) {
