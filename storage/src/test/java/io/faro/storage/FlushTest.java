@@ -17,6 +17,18 @@ class FlushTest extends StoreFixture {
     assertThat(WriteKind.SYNC.getConcurrency(2_000_000_000, true)).isEqualTo(1);
   }
 
+  @Test
+  void flushesFullRunsAndLeavesTheLastRunToThePlannedStop() {
+    runBytes = Block.encode(SHUFFLE, Block.listOfAttempt(0, 50, 200)).limit() * 3;
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 8);
+
+    waitUntil(() -> store.getStatistics().dirtyBytes() < runBytes);
+    assertThat(store.getStatistics().dirtyBytes()).isBetween(runBytes * 2L / 3, runBytes * 3L / 4);
+    restart();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
   /** The bandwidth estimate grows during the test, and with it the write size, up to 2 MiB. */
   @Test
   void runsLargerThanOneWriteSurviveRestart() {

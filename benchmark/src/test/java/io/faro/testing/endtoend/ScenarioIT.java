@@ -55,11 +55,11 @@ class ScenarioIT {
   @Test
   void largeBufferIsReadFromTheServerThatFlushedIt() throws IOException {
     JsonNode report =
-        runScenario("large-buffer", "--shuffles=1", "--buffer-size=2g", QUICK_START_OPTION);
+        runScenario("large-buffer", "--shuffles=1", "--buffer-size=8g", QUICK_START_OPTION);
 
     assertThat(report.get("jobs").asInt()).isEqualTo(1);
-    // Full runs are flushed at once, so only the last run of the 0.1 GB is certain to be dirty.
-    assertThat(report.get("dirty_gb").asDouble()).isStrictlyBetween(0.0, 0.11);
+    // A run of this buffer takes 128 MiB, so the stop must flush the whole payload and its headers.
+    assertThat(report.get("dirty_gb").asDouble()).isBetween(0.1, 0.101);
     assertThat(List.of("flush_gb_per_s", "planned_recovery_s", "crash_recovery_s"))
         .allSatisfy(name -> assertThat(report.get(name).asDouble()).as(name).isPositive());
   }
