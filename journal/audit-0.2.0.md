@@ -91,7 +91,7 @@ Two risks were not reproduced:
 
 The last product changes (`21be1ee`, `1127be3`, `b970b06`) were reviewed separately. They change which server gets a copy, the order of admission
 and when repair checks a group, but not when a block counts as saved. No path to a wrong answer, loss or hang was found, and no test is weaker.
-`21be1ee` adds no test. `1127be3` assumes that writers adopt a new cluster map within 10 s; the guarantees state that limit.
+`21be1ee` added no test; `PushAdmissionTest` now has three for it. `1127be3` assumes that writers adopt a new cluster map within 10 s; the guarantees state that limit.
 
 ## Pass 1
 

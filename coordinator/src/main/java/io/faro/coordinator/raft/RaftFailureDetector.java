@@ -48,6 +48,7 @@ final class RaftFailureDetector {
     return member
         .getStateMachine()
         .findLogFailure()
-        .map(cause -> new IOException("cannot write the Raft log", cause));
+        .map(cause -> new IOException("cannot write the Raft log", cause))
+        .or(member::findThreadFailure);
   }
 }

@@ -40,18 +40,29 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
 
 /** The Ratis server of one identity. Thread-safe. */
 final class RaftMember implements AutoCloseable {
   private static final long TRANSFER_TIMEOUT_MILLIS = 2_000;
 
+  /** A follower supports no other candidate for this long after a request of its leader. */
+  private static final long MIN_ELECTION_TIMEOUT_MILLIS = 700;
+
+  private static final long MAX_ELECTION_TIMEOUT_MILLIS = 2 * MIN_ELECTION_TIMEOUT_MILLIS;
+
+  /** Ratis accepts a response after one election timeout, and sends the next request only then. */
+  private static final long MAX_QUORUM_SILENCE_MILLIS = 2 * MAX_ELECTION_TIMEOUT_MILLIS;
+
   private final PeerIdentity identity;
   private final VoteGate gate = new VoteGate();
   private final RaftStateMachine stateMachine = new RaftStateMachine();
   private final ClientId clientId = ClientId.randomId();
+  private final QuorumTracker quorum;
   private final RaftRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private volatile @Nullable IOException threadFailure;
 
   /** Starts the server with its gate closed. It blocks while the log is read. */
   RaftMember(DataDirectory directory, PeerIdentity identity, RaftRpc.Sender sender)
@@ -62,7 +73,8 @@ final class RaftMember implements AutoCloseable {
         identity.hasInitialState()
             ? List.of(newPeer(identity.getPeerId(), identity.getAddress()))
             : List.of();
-    rpc = new RaftRpc(identity, gate, sender);
+    quorum = new QuorumTracker(RaftPeerId.valueOf(identity.getPeerId()));
+    rpc = new RaftRpc(identity, gate, quorum, sender);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(identity.getPeerId()))
@@ -71,6 +83,15 @@ final class RaftMember implements AutoCloseable {
             .setStateMachine(stateMachine)
             .setProperties(newProperties(directory.getRaftDirectory(identity)))
             .setParameters(RaftRpcType.newParameters(rpc))
+            .setThreadGroup(
+                new ThreadGroup("ratis") {
+                  @Override
+                  public void uncaughtException(Thread thread, Throwable failure) {
+                    threadFailure =
+                        new IOException(
+                            "the Raft thread " + thread.getName() + " has failed", failure);
+                  }
+                })
             .build();
     try {
       OpenSegment.truncateInvalidTail(directory.getRaftDirectory(identity), false);
@@ -119,6 +140,22 @@ final class RaftMember implements AutoCloseable {
 
   DivisionInfo getInfo() {
     return division.getInfo();
+  }
+
+  /** Returns the term in which this member leads and hears from a majority, or else 0. */
+  long getLeaderTerm() {
+    long term = getInfo().getCurrentTerm();
+    return isConfirmedLeader(term, MAX_QUORUM_SILENCE_MILLIS) ? term : 0;
+  }
+
+  /** Returns whether a majority confirmed this leader too recently to have elected another. */
+  boolean hasLeaderLease() {
+    return isConfirmedLeader(getInfo().getCurrentTerm(), MIN_ELECTION_TIMEOUT_MILLIS);
+  }
+
+  /** Returns why a thread of Ratis has died. Ratis neither replaces the thread nor stops. */
+  Optional<IOException> findThreadFailure() {
+    return Optional.ofNullable(threadFailure);
   }
 
   /** Returns the voters; during a reconfiguration, those of both configurations. */
@@ -234,6 +271,14 @@ final class RaftMember implements AutoCloseable {
     server.close();
   }
 
+  private boolean isConfirmedLeader(long term, long maxAgeMillis) {
+    return getInfo().isLeaderReady()
+        && quorum.isConfirmedSince(
+            division.getRaftConf(),
+            term,
+            System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(maxAgeMillis));
+  }
+
   private RaftGroupId getGroupId() {
     return division.getMemberId().getGroupId();
   }
@@ -262,8 +307,8 @@ final class RaftMember implements AutoCloseable {
 
     // A follower notices silence after up to twice the election timeout. That and a second
     // election round fit into the 5 s failover target.
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(700));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(1_400));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toMillis(MIN_ELECTION_TIMEOUT_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toMillis(MAX_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toMillis(150));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toMillis(300));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, toMillis(250));

@@ -156,9 +156,13 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   @Override
   public long getLeaderTerm() {
     RaftMember current = member;
-    return current != null && current.getInfo().isLeaderReady()
-        ? current.getInfo().getCurrentTerm()
-        : 0;
+    return current == null ? 0 : current.getLeaderTerm();
+  }
+
+  @Override
+  public boolean hasLeaderLease() {
+    RaftMember current = member;
+    return current != null && current.hasLeaderLease();
   }
 
   @Override

@@ -23,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -55,14 +56,16 @@ final class RaftRpc implements RaftServerRpc {
 
   private final PeerIdentity identity;
   private final VoteGate gate;
+  private final QuorumTracker quorum;
   private final Sender sender;
   private final Map<RaftPeerId, String> addressesById = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerInfo> followersById = new ConcurrentHashMap<>();
   private final AtomicBoolean requestedVote = new AtomicBoolean();
 
-  RaftRpc(PeerIdentity identity, VoteGate gate, Sender sender) {
+  RaftRpc(PeerIdentity identity, VoteGate gate, QuorumTracker quorum, Sender sender) {
     this.identity = identity;
     this.gate = gate;
+    this.quorum = quorum;
     this.sender = sender;
   }
 
@@ -118,13 +121,16 @@ final class RaftRpc implements RaftServerRpc {
     FollowerInfo follower =
         Objects.requireNonNull(
             followersById.get(RaftPeerId.valueOf(request.getServerRequest().getReplyId())));
+    long sendNanos = System.nanoTime();
     AppendEntriesReplyProto reply =
         sendRequest(
             PeerMethods.APPEND_ENTRIES,
             request.getServerRequest(),
             request,
             AppendEntriesReplyProto.parser());
-
+    if (reply.getResult() != AppendResult.NOT_LEADER) {
+      quorum.recordConfirmation(follower.getId(), request.getLeaderTerm(), sendNanos);
+    }
     if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() == 0) {
       // A follower answers a heartbeat with the end of its log, which may hold stale entries that
       // were never compared. Ratis 3.2 would count those as replicated.
@@ -144,11 +150,20 @@ final class RaftRpc implements RaftServerRpc {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return sendRequest(
-        PeerMethods.INSTALL_SNAPSHOT,
-        request.getServerRequest(),
-        request,
-        InstallSnapshotReplyProto.parser());
+    long sendNanos = System.nanoTime();
+    InstallSnapshotReplyProto reply =
+        sendRequest(
+            PeerMethods.INSTALL_SNAPSHOT,
+            request.getServerRequest(),
+            request,
+            InstallSnapshotReplyProto.parser());
+    if (reply.getResult() != InstallSnapshotResult.NOT_LEADER) {
+      quorum.recordConfirmation(
+          RaftPeerId.valueOf(request.getServerRequest().getReplyId()),
+          request.getLeaderTerm(),
+          sendNanos);
+    }
+    return reply;
   }
 
   @Override

@@ -9,6 +9,12 @@ public interface ReplicatedLog {
   /** Returns the positive term in which this coordinator leads, or 0 if it does not. */
   long getLeaderTerm();
 
+  /**
+   * Returns whether a majority has confirmed this leader within the shortest election timeout.
+   * Otherwise another coordinator may lead already, although {@link #getLeaderTerm} is positive.
+   */
+  boolean hasLeaderLease();
+
   /** Returns the leader's {@code host:port}, or an empty string if it is unknown. */
   String getLeaderAddress();
 

@@ -56,21 +56,25 @@ public final class StateWriter {
   public void write(Change.Builder change) {
     Change builtChange = change.build();
     state.applyChange(builtChange);
-    if (batches.isEmpty() || batches.getLast().sealed) {
-      batches.add(new PendingBatch());
-    }
-    batches.getLast().changes.addChanges(builtChange);
-    batches.getLast().byteCount += builtChange.getSerializedSize();
+    PendingBatch batch = getOrAddOpenBatch();
+    batch.changes.addChanges(builtChange);
+    batch.byteCount += builtChange.getSerializedSize();
   }
 
   public void writeCluster(ClusterRecord.Builder cluster) {
     write(Change.newBuilder().setPutCluster(cluster));
   }
 
-  /** Returns a future that completes on the loop when every change so far is committed. */
+  /**
+   * Returns a future that completes on the loop when every change so far is committed. Without a
+   * leader lease it waits for a later append, even an empty one, to prove that the copy is current.
+   */
   public CompletableFuture<Void> commit() {
     if (closed) {
       return CompletableFuture.failedFuture(newLeadershipLostException());
+    }
+    if (!log.hasLeaderLease()) {
+      getOrAddOpenBatch();
     }
     if (batches.isEmpty()) {
       return CompletableFuture.completedFuture(null);
@@ -103,6 +107,13 @@ public final class StateWriter {
     while (!batches.isEmpty()) {
       batches.removeFirst().committed.completeExceptionally(newLeadershipLostException());
     }
+  }
+
+  private PendingBatch getOrAddOpenBatch() {
+    if (batches.isEmpty() || batches.getLast().sealed) {
+      batches.add(new PendingBatch());
+    }
+    return batches.getLast();
   }
 
   private void appendNextBatch() {

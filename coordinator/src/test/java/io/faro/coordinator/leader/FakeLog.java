@@ -17,6 +17,10 @@ final class FakeLog implements ReplicatedLog {
   private StateSnapshot initialState =
       InitialStates.createCluster("cluster", 1, Address.parseList("c1:1,c2:1,c3:1"));
   private long term = 1;
+  boolean hasLease = true;
+
+  /** The commits wait for this future, as for a majority. */
+  CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
 
   FakeLog(VirtualTime time) {
     this.time = time;
@@ -41,6 +45,11 @@ final class FakeLog implements ReplicatedLog {
   @Override
   public long getLeaderTerm() {
     return term;
+  }
+
+  @Override
+  public boolean hasLeaderLease() {
+    return hasLease;
   }
 
   @Override
@@ -76,6 +85,6 @@ final class FakeLog implements ReplicatedLog {
             result.completeExceptionally(new IOException("the leader changed"));
           }
         });
-    return result;
+    return result.thenCombine(quorum, (applied, unused) -> applied);
   }
 }

@@ -214,9 +214,7 @@ final class PushAdmission {
     long availableBytes = getAvailableBytes();
     long heldBytes = expiredHead == null ? 0 : expiredHead.byteCount;
     if (waiter.byteCount
-            > (waiter.isRedirect()
-                ? availableBytes
-                : subtractReserve(availableBytes - heldBytes))) {
+        > (waiter.isRedirect() ? availableBytes : subtractReserve(availableBytes - heldBytes))) {
       return null;
     }
     waiters.remove();
@@ -226,7 +224,8 @@ final class PushAdmission {
     } else {
       ordinaryTag = Math.max(ordinaryTag, waiter.finishTag);
     }
-    Reservation reservation = newReservation(waiter.applicationId, waiter.byteCount, waiter.isRedirect());
+    Reservation reservation =
+        newReservation(waiter.applicationId, waiter.byteCount, waiter.isRedirect());
     return () -> waiter.result.complete(reservation);
   }
 

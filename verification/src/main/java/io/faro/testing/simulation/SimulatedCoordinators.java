@@ -131,6 +131,12 @@ final class SimulatedCoordinators {
       return leaderTerm;
     }
 
+    /** It outlasts the next election here, so that safety does not depend on the lease. */
+    @Override
+    public boolean hasLeaderLease() {
+      return true;
+    }
+
     @Override
     public String getLeaderAddress() {
       return leaderIndex < 0 ? "" : addresses.get(leaderIndex).toString();
