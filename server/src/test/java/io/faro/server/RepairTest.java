@@ -6,8 +6,14 @@ import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
+import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.PushResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -159,15 +165,43 @@ class RepairTest extends ClusterFixture {
   @Test
   void separatesCopiesThatAWriterPlacedBeforeItKnewTheRacks() {
     cluster.startServers(3);
+    int previousHash = getClusterMap().getTopologyHash();
     coordinator.setRack(1, 1);
     coordinator.setRack(2, 1);
     coordinator.setRack(3, 2);
     waitUntilReplicated(1, 2, 3);
 
-    pushCopies(1, 1, 2);
+    pushCopy(1, previousHash);
+    assertThat(pushCopy(2, previousHash).getMapVersion()).isEqualTo(getClusterMap().getVersion());
 
     TestClient client = cluster.connect(3);
     waitUntil(() -> client.readAttempts().contains(1L));
+  }
+
+  @Test
+  void writeUnderAMapThatDiffersOnlyInAStatusStartsNoCheck() {
+    cluster.startServers(3);
+    int previousHash = getClusterMap().getTopologyHash();
+    coordinator.setStatus(3, Member.Status.MAINTENANCE);
+    waitUntilReplicated(1);
+
+    assertThat(pushCopy(1, previousHash).getMapVersion()).isZero();
+    assertThat(cluster.getStatus(1).underReplicatedBytes()).isZero();
+  }
+
+  private ClusterMap getClusterMap() {
+    return ProtoConversions.decodeClusterMap(
+        cluster
+            .connect(1)
+            .call(Methods.GET_CLUSTER_MAP, ClusterMapRequest.getDefaultInstance())
+            .getMemberList());
+  }
+
+  private PushResponse pushCopy(int serverId, int topologyHash) {
+    TestClient client = cluster.connect(serverId);
+    PushRequest.Builder request = client.newPush(REPLICATED_GROUP);
+    request.getSlicesBuilder(0).setTopologyHash(topologyHash);
+    return client.push(request, client.newBlock(1));
   }
 
   private void pushCopies(long attemptId, int... serverIds) {

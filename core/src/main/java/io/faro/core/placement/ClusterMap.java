@@ -1,5 +1,6 @@
 package io.faro.core.placement;
 
+import io.faro.core.Hashing;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -11,8 +12,12 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterMap {
   public static final ClusterMap EMPTY = new ClusterMap(0, List.of());
 
+  /** Differs from the {@linkplain #getTopologyHash topology hash} of every map, as 0 does. */
+  public static final int UNMATCHED_TOPOLOGY_HASH = 2;
+
   private final long version;
   private final long recoveryVersion;
+  private final int topologyHash;
   private final List<Member> members;
   private final Map<Integer, Member> membersById = new HashMap<>();
 
@@ -30,6 +35,12 @@ public final class ClusterMap {
     this.recoveryVersion = recoveryVersion;
     this.members = members.stream().sorted(Comparator.comparingInt(Member::serverId)).toList();
     members.forEach(member -> membersById.put(member.serverId(), member));
+    long hash = 0;
+    for (Member member : this.members) {
+      hash = Hashing.combine(Hashing.combine(hash, member.serverId()), member.domain());
+      hash = Hashing.combine(hash, member.rackHash());
+    }
+    this.topologyHash = (int) hash | 1;
   }
 
   public long getVersion() {
@@ -38,6 +49,14 @@ public final class ClusterMap {
 
   public long getRecoveryVersion() {
     return recoveryVersion;
+  }
+
+  /**
+   * Returns an odd hash of all that decides the candidate orders and the independence of servers:
+   * the members' ids, domains and racks. It is part of the wire format.
+   */
+  public int getTopologyHash() {
+    return topologyHash;
   }
 
   /**

@@ -346,7 +346,9 @@ public final class PushService {
             call.getRequest().getSync() && slice.placement().durability() == Durability.REPLICATED;
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
-        repair.recordAppend(slice, singleCopy);
+        int topologyHash = call.getRequest().getSlices(index).getTopologyHash();
+        long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, topologyHash);
+        response.setMapVersion(Math.max(mapVersion, response.getMapVersion()));
         int splitLevel =
             hotGroups.recordSlice(
                 applicationId, slice.placement(), slice.byteCount(), outcome.groupBytes());

@@ -27,16 +27,14 @@ final class MapChange {
   /** The servers whose rack or domain has changed. */
   private final Set<Integer> relocatedIds = new HashSet<>();
 
-  private final boolean serverJoined;
   private boolean liveSetChanged;
 
   MapChange(ClusterMap previousMap, ClusterMap currentMap) {
     this.previousMap = previousMap;
     this.currentMap = currentMap;
-    this.serverJoined =
+    this.liveSetChanged =
         currentMap.getMembers().stream()
             .anyMatch(member -> previousMap.findMember(member.serverId()) == null);
-    this.liveSetChanged = serverJoined;
     for (Member previous : previousMap.getMembers()) {
       Member current = currentMap.findMember(previous.serverId());
       if (current == null
@@ -75,18 +73,6 @@ final class MapChange {
             || (RepairPolicy.selectSeparation(previous) == Separation.DOMAIN
                 && RepairPolicy.selectSeparation(current) == Separation.RACK_AND_DOMAIN);
     return misplaced ? Effect.MISPLACEMENT : Effect.NONE;
-  }
-
-  /**
-   * Returns whether writers may select other servers. A member's status is not part of the order.
-   */
-  boolean changesPlacement() {
-    return serverJoined || !relocatedIds.isEmpty();
-  }
-
-  /** Returns whether a writer with the previous map may put a copy where it no longer counts. */
-  boolean misplacesWrites(StoredGroup group) {
-    return hasMovedServer(listWatched(group, previousMap), listWatched(group, currentMap));
   }
 
   private boolean hasMovedServer(List<Member> previous, List<Member> current) {

@@ -75,7 +75,7 @@ final class PeerClient implements AutoCloseable {
   }
 
   /** Stores {@code blocks} on {@code peer}. The caller keeps them until the future completes. */
-  CompletableFuture<Void> push(Member peer, StoredGroup group, ByteBuf blocks, boolean sync) {
+  CompletableFuture<Void> push(Member peer, StoredGroup group, ByteBuf blocks, boolean sync, int topologyHash) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -88,6 +88,7 @@ final class PeerClient implements AutoCloseable {
             .addSlices(
                 PushSlice.newBuilder()
                     .setPlacement(ProtoConversions.toProto(group.placement()))
+                    .setTopologyHash(sync ? 0 : topologyHash)
                     .setByteCount(blocks.readableBytes()));
     return connectToPeer(peer)
         .thenCompose(

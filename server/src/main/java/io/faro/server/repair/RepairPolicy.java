@@ -4,10 +4,7 @@ import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -16,14 +13,12 @@ import java.util.stream.Stream;
  *
  * <p>A server does not know which peer has the other copy of a block. Copies therefore count only
  * on the {@linkplain #listWatched watched} candidates of the group, and every holder checks the
- * group when one of those loses blocks or ceases to be watched.
+ * group when one of those loses blocks or ceases to be watched, or when a push does not state
+ * that the other copy is on one of them.
  */
 final class RepairPolicy {
   static final int TARGET_COUNT = CandidateDepths.REPAIR_TARGETS;
   static final int WATCHED_COUNT = CandidateDepths.WATCHED;
-
-  /** The rest of {@link #WATCHED_COUNT} can take the second copy of a holder in that rack. */
-  private static final int MAX_WATCHED_COUNT_PER_RACK = 8;
 
   /** What separates the two copies of a block. */
   enum Separation implements BiPredicate<Member, Member> {
@@ -59,25 +54,8 @@ final class RepairPolicy {
 
   private RepairPolicy() {}
 
-  /**
-   * Returns the shortest prefix of {@code order} with {@link #WATCHED_COUNT} live members, of which
-   * at most {@link #MAX_WATCHED_COUNT_PER_RACK} are counted in each rack.
-   */
   static List<Member> listWatched(List<Member> order) {
-    List<Member> watched = new ArrayList<>();
-    Map<Integer, Integer> liveCountsByRack = new HashMap<>();
-    int liveCount = 0;
-    for (int index = 0; index < order.size() && liveCount < WATCHED_COUNT; index++) {
-      Member member = order.get(index);
-      watched.add(member);
-      if (isLive(member)
-          && (member.rackHash() == 0
-              || liveCountsByRack.merge(member.rackHash(), 1, Integer::sum)
-                  <= MAX_WATCHED_COUNT_PER_RACK)) {
-        liveCount++;
-      }
-    }
-    return watched;
+    return List.copyOf(order.subList(0, CandidateDepths.countWatched(order, RepairPolicy::isLive)));
   }
 
   static boolean containsServer(List<Member> members, int serverId) {
@@ -138,6 +116,16 @@ final class RepairPolicy {
         2,
         false,
         separation);
+  }
+
+  /**
+   * Returns whether {@code goal} may count a copy on a server that is watched only while others are
+   * not live. The receiver of the other copy may already know that they have returned.
+   */
+  static boolean countsTemporaryCandidate(List<Member> watched, Member self, Goal goal) {
+    return watched.stream()
+        .skip(CandidateDepths.countWatched(watched, member -> true))
+        .anyMatch(member -> member.equals(self) || goal.peers().contains(member));
   }
 
   static boolean isLive(Member member) {

@@ -9,13 +9,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which of a server's groups may lack copies. It does no I/O. Not thread-safe. */
 final class RepairQueue {
-  private record Key(long applicationId, GroupPlacement placement) {}
+  record Key(long applicationId, GroupPlacement placement) {}
 
   /** One pass over a group. It settles the group only if no invalidation follows its start. */
   record Pass(StoredGroup group, long invalidationCount) {}
@@ -32,8 +30,8 @@ final class RepairQueue {
     /** The group version of the last successful pass; -1 if none. */
     long copiedVersion = -1;
 
-    /** A writer with an older map than this may misplace the group's copies. */
-    long requiredMapVersion;
+    /** The group version that includes the last append whose other copy may be misplaced. */
+    long misplacedVersion = -1;
 
     Entry(StoredGroup group) {
       this.group = group;
@@ -42,9 +40,6 @@ final class RepairQueue {
 
   private Map<Key, Entry> entries = new LinkedHashMap<>();
   private final Map<Key, Entry> runnableEntries = new LinkedHashMap<>();
-
-  /** The changes of placement that some writers may not know yet, by the version of the new map. */
-  private final NavigableMap<Long, MapChange> unadoptedChanges = new TreeMap<>();
 
   private @Nullable ClusterMap accountedMap;
   private boolean leaving;
@@ -67,10 +62,6 @@ final class RepairQueue {
   List<StoredGroup> update(
       List<StoredGroup> groups, ClusterMap map, int serverId, boolean nowLeaving) {
     MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
-    boolean placementChanged = change != null && change.changesPlacement();
-    if (placementChanged) {
-      unadoptedChanges.put(map.getVersion(), change);
-    }
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
@@ -79,7 +70,6 @@ final class RepairQueue {
       Key key = toKey(group);
       Entry known = previousEntries.get(key);
       Entry entry = known == null ? new Entry(group) : known;
-      boolean appended = known == null || known.group.version() != group.version();
       entry.group = group;
       entries.put(key, entry);
       boolean replicated = group.placement().durability() == Durability.REPLICATED;
@@ -93,11 +83,7 @@ final class RepairQueue {
       if (effect == Effect.LOSS) {
         affectedGroups.add(group);
       }
-      if (replicated && (known == null || placementChanged)) {
-        entry.requiredMapVersion = computeRequiredMapVersion(group);
-      }
-      boolean mayBeMisplaced = appended && unadoptedChanges.containsKey(entry.requiredMapVersion);
-      if (effect != Effect.NONE || mayBeMisplaced || (nowLeaving && !leaving)) {
+      if (effect != Effect.NONE || (nowLeaving && !leaving)) {
         entry.invalidationCount++;
         entry.pending = true;
       }
@@ -113,14 +99,13 @@ final class RepairQueue {
     return affectedGroups;
   }
 
-  /** Returns whether an append to any group may need a check, because of its writer's map. */
-  boolean hasUnadoptedChanges() {
-    return !unadoptedChanges.isEmpty();
-  }
-
-  /** Records that appends after the last update are placed under {@code mapVersion} or later. */
-  void markAdopted(long mapVersion) {
-    unadoptedChanges.headMap(mapVersion, true).clear();
+  /** Marks a group in which an append before the last update may lack a watched second copy. */
+  void markMisplaced(Key key) {
+    Entry entry = entries.get(key);
+    if (entry != null) {
+      entry.misplacedVersion = entry.group.version();
+      markPending(entry);
+    }
   }
 
   /**
@@ -138,9 +123,7 @@ final class RepairQueue {
           && entry.group.placement().durability() == Durability.REPLICATED
           && entry.group.version() != entry.copiedVersion
           && RepairPolicy.writerTriesDeadServer(MapChange.listWatched(entry.group, map))) {
-        entry.pending = true;
-        pendingBytes += entry.group.storedBytes();
-        runnableEntries.put(toKey(entry.group), entry);
+        markPending(entry);
       }
     }
   }
@@ -185,17 +168,17 @@ final class RepairQueue {
     return pendingBytes;
   }
 
-  private long computeRequiredMapVersion(StoredGroup group) {
-    for (Map.Entry<Long, MapChange> change : unadoptedChanges.descendingMap().entrySet()) {
-      if (change.getValue().misplacesWrites(group)) {
-        return change.getKey();
-      }
+  private void markPending(Entry entry) {
+    if (!entry.pending) {
+      entry.pending = true;
+      pendingBytes += entry.group.storedBytes();
+      runnableEntries.put(toKey(entry.group), entry);
     }
-    return 0;
   }
 
   private static boolean hasUncopiedAppends(Entry entry, boolean leaving) {
     return entry.group.singleCopy()
+        || entry.copiedVersion < entry.misplacedVersion
         || ((leaving || !entry.watched) && entry.group.version() != entry.copiedVersion);
   }
 

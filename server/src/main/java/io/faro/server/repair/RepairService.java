@@ -11,6 +11,9 @@ import io.faro.storage.StoredGroup;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -32,11 +35,6 @@ public final class RepairService implements AutoCloseable {
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
   private static final Duration DEAD_SERVER_RECHECK_INTERVAL = Duration.ofSeconds(20);
   private static final long MIN_BYTES_PER_SECOND = 1 << 20;
-
-  /**
-   * An active writer refreshes its map within 5 s, and a write that it has begun takes 5 s more.
-   */
-  private static final Duration MAP_ADOPTION_DELAY = Duration.ofSeconds(10);
 
   /** The rate limit and the size of one push. */
   public record Settings(long maxBytesPerSecond, int batchBytes) {}
@@ -60,11 +58,13 @@ public final class RepairService implements AutoCloseable {
   /** Bytes that need a copy and were appended after the last scan. */
   private final AtomicLong unscannedBytes = new AtomicLong();
 
+  /** The groups that got a slice with another topology hash after the last scan. Its own lock. */
+  private final Set<RepairQueue.Key> misplacedGroups = new LinkedHashSet<>();
+
   private volatile Progress progress;
   private volatile int serverId;
   private volatile boolean leaving;
-  private volatile boolean writersMayBeOutdated;
-  private ClusterMap clusterMap = ClusterMap.EMPTY;
+  private volatile ClusterMap clusterMap = ClusterMap.EMPTY;
   private boolean evacuating;
   private int runningPassCount;
   private boolean warningSuppressed;
@@ -103,14 +103,10 @@ public final class RepairService implements AutoCloseable {
   public void updateClusterMap(ClusterMap map, int ownServerId) {
     loop.execute(
         () -> {
+          // Set before the scan, which thus lists every append that matched the previous map.
           clusterMap = map;
           serverId = ownServerId;
-          // Set before the scan, so that an append that the scan misses schedules another.
-          writersMayBeOutdated = true;
           scanGroups();
-          if (queue.hasUnadoptedChanges()) {
-            loop.schedule(MAP_ADOPTION_DELAY, () -> markAdopted(map.getVersion()));
-          }
         });
   }
 
@@ -125,17 +121,29 @@ public final class RepairService implements AutoCloseable {
         });
   }
 
-  /** Notes a stored slice. It is cheap for the usual slice, which needs no further copy. */
-  public void recordAppend(PayloadSlice slice, boolean singleCopy) {
-    boolean needsCopy = singleCopy || leaving;
-    if (needsCopy) {
+  /**
+   * Notes a stored slice. It is cheap for the usual slice, which needs no further copy.
+   *
+   * @param topologyHash the slice's {@code topology_hash}
+   * @return the version of this server's cluster map if its hash is another; otherwise 0
+   */
+  public long recordAppend(
+      long applicationId, PayloadSlice slice, boolean singleCopy, int topologyHash) {
+    ClusterMap map = clusterMap;
+    boolean misplaced = topologyHash != 0 && topologyHash != map.getTopologyHash();
+    if (misplaced) {
+      synchronized (misplacedGroups) {
+        misplacedGroups.add(new RepairQueue.Key(applicationId, slice.placement()));
+      }
+    }
+    boolean needsCheck = singleCopy || misplaced || leaving;
+    if (needsCheck) {
       unscannedBytes.addAndGet(slice.byteCount());
     }
-    if (needsCopy
-        || writersMayBeOutdated
-        || !slice.placement().pinnedServerIds().contains(serverId)) {
+    if (needsCheck || !slice.placement().pinnedServerIds().contains(serverId)) {
       scheduleScan();
     }
+    return misplaced ? map.getVersion() : 0;
   }
 
   public Progress getProgress() {
@@ -169,13 +177,15 @@ public final class RepairService implements AutoCloseable {
       return;
     }
     leaving = evacuating || self.status() == Member.Status.DECOMMISSIONING;
+    // The reverse of an append's order, so that the scan covers all bytes that it subtracts.
     long scannedBytes = unscannedBytes.get();
+    List<RepairQueue.Key> misplacedKeys = takeMisplacedGroups();
     // The remaining copy is safe from a second crash as soon as it is on disk.
     queue.update(store.listGroups(), clusterMap, serverId, leaving).stream()
         .map(StoredGroup::getShuffle)
         .distinct()
         .forEach(store::flush);
-    writersMayBeOutdated = queue.hasUnadoptedChanges();
+    misplacedKeys.forEach(queue::markMisplaced);
     publishProgress();
     if (scannedBytes > 0 && unscannedBytes.addAndGet(-scannedBytes) + progress.pendingBytes == 0) {
       onSettled.run();
@@ -183,9 +193,12 @@ public final class RepairService implements AutoCloseable {
     startPasses();
   }
 
-  private void markAdopted(long mapVersion) {
-    scanGroups();
-    queue.markAdopted(mapVersion);
+  private List<RepairQueue.Key> takeMisplacedGroups() {
+    synchronized (misplacedGroups) {
+      List<RepairQueue.Key> keys = List.copyOf(misplacedGroups);
+      misplacedGroups.clear();
+      return keys;
+    }
   }
 
   private void recheckGroupsWithDeadCandidate() {
@@ -211,16 +224,17 @@ public final class RepairService implements AutoCloseable {
   }
 
   private CompletableFuture<Void> copyGroup(StoredGroup group, Member self) {
+    List<Member> watched = MapChange.listWatched(group, clusterMap);
     RepairPolicy.Goal goal =
-        RepairPolicy.computeGoal(
-            MapChange.listWatched(group, clusterMap),
-            self,
-            group.placement().durability(),
-            leaving);
+        RepairPolicy.computeGoal(watched, self, group.placement().durability(), leaving);
+    int topologyHash =
+        RepairPolicy.countsTemporaryCandidate(watched, self, goal)
+            ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
+            : clusterMap.getTopologyHash();
     return goal.copyCount() > 0 && goal.peers().isEmpty()
         ? CompletableFuture.failedFuture(
             new IllegalArgumentException("no live server in another domain"))
-        : new GroupCopier(context, group, goal, leaving).run();
+        : new GroupCopier(context, group, goal, leaving, topologyHash).run();
   }
 
   private void finishPass(Pass pass, @Nullable Throwable failure) {

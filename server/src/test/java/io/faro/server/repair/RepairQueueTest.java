@@ -50,23 +50,38 @@ class RepairQueueTest {
   }
 
   @Test
-  void checksAppendsAfterAJoinOnlyUntilWritersHaveAdoptedIt() {
-    List<Member> members = new ArrayList<>(MAP.getMembers());
-    members.remove(ORDER.get(5));
-    RepairQueue joinQueue = new RepairQueue(new ClusterMap(1, members));
-    ClusterMap map = new ClusterMap(2, MAP.getMembers());
-    joinQueue.update(List.of(), map, 1, false);
+  void misplacedAppendDuringAPassNeedsAnotherPass() {
+    RepairQueue.Key key = new RepairQueue.Key(GROUP.applicationId(), GROUP.placement());
+    queue.update(List.of(GROUP), MAP, 1, false);
+    queue.markMisplaced(key);
+    Pass firstPass = queue.startPass();
+    queue.update(List.of(newGroup(2)), MAP, 1, false);
+    queue.markMisplaced(key);
+    queue.finishPass(firstPass);
+    assertThat(queue.getPendingBytes()).isPositive();
 
-    joinQueue.update(List.of(GROUP), map, 1, false);
-    Pass firstPass = joinQueue.startPass();
-    joinQueue.update(List.of(newGroup(2)), map, 1, false);
-    joinQueue.markAdopted(2);
-    joinQueue.finishPass(firstPass);
-    assertThat(joinQueue.getPendingBytes()).isPositive();
+    Pass secondPass = queue.startPass();
+    queue.update(List.of(newGroup(3)), MAP, 1, false);
+    queue.finishPass(secondPass);
+    assertThat(queue.getPendingBytes()).isZero();
+  }
 
-    joinQueue.finishPass(joinQueue.startPass());
-    joinQueue.update(List.of(newGroup(3)), map, 1, false);
-    assertThat(joinQueue.getPendingBytes()).isZero();
+  @Test
+  void holderThatIsWatchedOnlyWhileAnotherIsDeadIsTemporary() {
+    List<Member> order = new ArrayList<>(ORDER);
+    Member first = order.get(0);
+    order.set(
+        0, new Member(first.serverId(), first.address(), first.domain(), Member.Status.DEAD, 0));
+    List<Member> watched = RepairPolicy.listWatched(order);
+
+    assertThat(watched)
+        .filteredOn(
+            self ->
+                RepairPolicy.countsTemporaryCandidate(
+                    watched,
+                    self,
+                    RepairPolicy.computeGoal(watched, self, Durability.REPLICATED, false)))
+        .containsExactly(ORDER.get(RepairPolicy.WATCHED_COUNT));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.InitialStates;
 import io.faro.core.Address;
 import io.faro.core.Durability;
+import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
@@ -24,6 +25,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MembershipChangeTest extends SimulationTestBase {
   private static final Duration SECOND = Duration.ofSeconds(1);
@@ -74,8 +76,9 @@ class MembershipChangeTest extends SimulationTestBase {
     assertThat(monitor.getCheckedBlockCount()).isEqualTo(40);
   }
 
-  @Test
-  void copyThatAnOutdatedWriterSendsToADisplacedServerIsReplacedAfterItsCrash() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 120})
+  void copyThatAnOutdatedWriterSendsToADisplacedServerIsReplacedAfterItsCrash(int mapAgeSeconds) {
     SimulatedCluster cluster = startCluster(Topology.withoutRacks(20));
     cluster.scheduler.runFor(Duration.ofMinutes(1));
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
@@ -88,15 +91,49 @@ class MembershipChangeTest extends SimulationTestBase {
                 .findFirst()
                 .orElseThrow());
     cluster.addServer();
-    cluster.scheduler.runFor(Duration.ofSeconds(4));
+    cluster.scheduler.runFor(Duration.ofSeconds(mapAgeSeconds));
 
     new SimulatedClient(cluster, "executor").writeShuffle(handle, "text");
-    ServerStatus displacedServer =
-        cluster.listServerStatuses().stream()
-            .filter(status -> status.getServerId() == 1)
-            .findAny()
-            .orElseThrow();
-    cluster.getServer(displacedServer.getName()).erase(SECOND);
+    findServer(cluster, 1).erase(SECOND);
+
+    assertBlockIsRepaired(cluster, handle);
+  }
+
+  @Test
+  void copyOnAnUnwatchedServerIsReplacedAfterItsCrash() {
+    SimulatedCluster cluster = startCluster(Topology.withoutRacks(20));
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Application application = driver.registerApplication(cluster);
+    ShuffleHandle handle = driver.registerUnpinnedShuffle(application, 0);
+    List<SimulatedServer> order =
+        CandidateOrder.compute(
+                application.getApplicationId(), handle.getPlacement(0), handle.decodeClusterMap())
+            .stream()
+            .map(member -> findServer(cluster, member.serverId()))
+            .toList();
+    List<String> unreachableNames =
+        order.subList(1, CandidateDepths.WATCHED).stream().map(SimulatedServer::getName).toList();
+    var unused =
+        cluster.network.partition(
+            (source, target) -> source.equals("executor") && unreachableNames.contains(target));
+
+    // The first candidate acknowledges before the writer selects the other server.
+    new SimulatedClient(cluster, "executor").writeShuffle(handle, "text");
+    order.subList(CandidateDepths.WATCHED, order.size()).forEach(server -> server.erase(SECOND));
+
+    assertBlockIsRepaired(cluster, handle);
+  }
+
+  private static SimulatedServer findServer(SimulatedCluster cluster, int serverId) {
+    return cluster.listServerStatuses().stream()
+        .filter(status -> status.getServerId() == serverId)
+        .map(status -> cluster.getServer(status.getName()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private static void assertBlockIsRepaired(SimulatedCluster cluster, ShuffleHandle handle) {
     RepairMonitor monitor =
         new RepairMonitor(
             cluster,

@@ -54,6 +54,12 @@ public final class CandidateList {
     return index < getPrimaryCount() || !getLink(index).isReportedDead();
   }
 
+  /** Returns whether repair watches the candidate at {@code index}, whichever servers are dead. */
+  public boolean isWatched(int index) {
+    return index < CandidateDepths.WATCHED
+        || index < CandidateDepths.countWatched(computeOrder(), member -> true);
+  }
+
   /**
    * Returns a candidate. The full order is computed only when the pinned servers do not suffice.
    */
@@ -70,7 +76,7 @@ public final class CandidateList {
       }
     }
     if (index >= members.size()) {
-      members = CandidateOrder.compute(table.getApplicationId(), placement, clusterMap);
+      members = computeOrder();
     }
     return table.getLink(members.get(index));
   }
@@ -92,5 +98,9 @@ public final class CandidateList {
       splitLevel++;
     }
     return splitLevel > previousLevel;
+  }
+
+  private List<Member> computeOrder() {
+    return CandidateOrder.compute(table.getApplicationId(), placement, table.getClusterMap());
   }
 }

@@ -30,6 +30,7 @@ final class Copy {
   long sendNanos;
   long acknowledgementNanos;
   boolean sentForForwarding;
+  int sentTopologyHash;
 
   /** The second copy, if this copy's server is asked to forward it. It is in no queue. */
   @Nullable Copy forwardedCopy;

@@ -313,6 +313,9 @@ final class PushQueue {
     setGrant(
         response.hasGrantBytes() ? response.getGrantBytes() : defaultBytes,
         response.getCongested());
+    if (response.getMapVersion() > sender.getServers().getClusterMap().getVersion()) {
+      sender.getServers().refreshClusterMap();
+    }
     for (int index : response.getDeletedSliceIndexesList()) {
       batch.get(index).slice.failAttempt(new WriteFailure("the shuffle was deleted", false));
     }

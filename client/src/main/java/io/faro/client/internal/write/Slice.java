@@ -8,6 +8,7 @@ import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerWatch;
 import io.faro.client.internal.write.Copy.State;
 import io.faro.core.Durability;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushSlice;
@@ -55,6 +56,9 @@ final class Slice {
 
   /** Whether a server has failed, which puts the copies ahead of ordinary ones. */
   private boolean lostServer;
+
+  /** The pushes' {@code topology_hash}. A copy in memory counts only if it was sent with it. */
+  private int topologyHash;
 
   private int corruptPushCount;
   private boolean done;
@@ -106,6 +110,7 @@ final class Slice {
     return PushSlice.newBuilder()
         .setPlacement(candidates.getMessage())
         .setByteCount(byteCount)
+        .setTopologyHash(copy.sync ? 0 : topologyHash)
         .setForwardServerId(copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId())
         .build();
   }
@@ -116,6 +121,7 @@ final class Slice {
     copy.connection = connection;
     copy.sendNanos = context.getNanos();
     copy.sentForForwarding = copy.forwardedCopy != null;
+    copy.sentTopologyHash = topologyHash;
     if (usesCredit) {
       wait.recordCredit(copy.link);
     }
@@ -134,6 +140,7 @@ final class Slice {
       recordAcknowledgement(forwardedCopy);
       finishSaved();
     }
+    resendIfOutdated(copy);
     advance();
   }
 
@@ -227,6 +234,9 @@ final class Slice {
   }
 
   private void addMissingCopies() {
+    if (copies.isEmpty()) {
+      topologyHash = getCurrentTopologyHash();
+    }
     CopySelector selector = newSelector(copies);
     boolean sync = usesDisk();
     // After two ping intervals, the watch has renewed all evidence.
@@ -394,9 +404,31 @@ final class Slice {
         sender.getServers().hasRecentTimeout());
   }
 
+  /**
+   * If the other holders might not notice the loss of the new copy, they must check the group. So
+   * those that were already told otherwise get the slice again.
+   */
   private Copy newCopy(int candidateIndex, boolean sync) {
+    if (!sync
+        && (topologyHash != getCurrentTopologyHash() || !candidates.isWatched(candidateIndex))) {
+      topologyHash = ClusterMap.UNMATCHED_TOPOLOGY_HASH;
+      copies.forEach(this::resendIfOutdated);
+    }
     ServerLink link = candidates.getLink(candidateIndex);
     return new Copy(this, link, candidateIndex, sync, sender.getQueue(link, lostServer));
+  }
+
+  private int getCurrentTopologyHash() {
+    return sender.getServers().getClusterMap().getTopologyHash();
+  }
+
+  private void resendIfOutdated(Copy copy) {
+    if (!done
+        && copy.state == State.ACKNOWLEDGED
+        && !copy.sync
+        && copy.sentTopologyHash != topologyHash) {
+      enqueue(copy);
+    }
   }
 
   private void addCopy(Copy copy) {
