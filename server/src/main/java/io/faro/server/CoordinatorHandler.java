@@ -116,6 +116,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
             .setKnownMapVersion(progress.clusterMap().getVersion())
             .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
+            .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setFailure(drain.getFailure())
             .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)

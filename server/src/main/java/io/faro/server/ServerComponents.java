@@ -178,14 +178,15 @@ final class ServerComponents {
         counters);
   }
 
-  /** Returns the repair's progress. While the server is leaving, admitted pushes count as work. */
+  /**
+   * Returns the repair's progress. While the server drains or leaves, admitted pushes count too.
+   */
   RepairService.Progress getRepairProgress() {
     // A push reaches the repair's count before it leaves the admission's, hence this order.
     long admittedBytes = handlers.pushes.getReservedBytes();
     RepairService.Progress progress = repair.getProgress();
-    return progress.leaving()
-        ? new RepairService.Progress(
-            progress.clusterMap(), progress.pendingBytes() + admittedBytes, true)
+    return progress.leaving() || drainState == State.DRAINING
+        ? progress.addRecentBytes(admittedBytes)
         : progress;
   }
 

@@ -5,6 +5,7 @@ import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.ServerPhase;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,13 +25,43 @@ final class LockAdmission {
   /** Returns why {@code servers}, all of one domain, must wait; empty if they are admitted. */
   Optional<String> findBlockingReason(List<ServerRecord> servers) {
     int domain = servers.get(0).getMember().getDomain();
-    List<ServerRecord> otherDomainServers =
-        state.getServers().stream()
-            .filter(server -> server.getMember().getDomain() != domain && !server.getDead())
-            .toList();
+    List<ServerRecord> otherDomainServers = listOtherDomainServers(domain);
     return findConflictingLock(servers, domain)
         .or(() -> findUnavailableServer(otherDomainServers))
         .or(() -> findCopyOrCapacityObstacle(servers, otherDomainServers));
+  }
+
+  /**
+   * Returns why the locked {@code server} may still have the only copy of a block. Admission does
+   * not wait for the copies of recent writes, because only the drain ends those.
+   */
+  Optional<String> findExitObstacle(ServerRecord server) {
+    HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
+    if (!membership.isLive(server)
+        || listReceivers(listOtherDomainServers(server.getMember().getDomain())).isEmpty()) {
+      return Optional.empty();
+    }
+    if (heartbeat.getUnderReplicatedBytes() > 0) {
+      return Optional.of(describeUnderReplication(server, heartbeat));
+    }
+    return heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING
+        ? Optional.of("server '%s' still takes writes".formatted(Membership.getName(server)))
+        : Optional.empty();
+  }
+
+  private List<ServerRecord> listOtherDomainServers(int domain) {
+    return state.getServers().stream()
+        .filter(server -> server.getMember().getDomain() != domain && !server.getDead())
+        .toList();
+  }
+
+  private static List<ServerRecord> listReceivers(List<ServerRecord> servers) {
+    return servers.stream().filter(server -> server.getDecommissionMapVersion() == 0).toList();
+  }
+
+  private static String describeUnderReplication(ServerRecord server, HeartbeatRequest heartbeat) {
+    return "server '%s' has %d under-replicated bytes"
+        .formatted(Membership.getName(server), heartbeat.getUnderReplicatedBytes());
   }
 
   private Optional<String> findConflictingLock(List<ServerRecord> servers, int domain) {
@@ -64,10 +95,7 @@ final class LockAdmission {
   /** If no other domain takes writes, neither a second copy nor headroom can be waited for. */
   private Optional<String> findCopyOrCapacityObstacle(
       List<ServerRecord> servers, List<ServerRecord> otherDomainServers) {
-    List<ServerRecord> receivers =
-        otherDomainServers.stream()
-            .filter(server -> server.getDecommissionMapVersion() == 0)
-            .toList();
+    List<ServerRecord> receivers = listReceivers(otherDomainServers);
     if (receivers.isEmpty()) {
       return Optional.empty();
     }
@@ -79,10 +107,9 @@ final class LockAdmission {
             "server '%s' has not yet checked its blocks after the last failure"
                 .formatted(Membership.getName(server)));
       }
-      if (membership.isLive(server) && heartbeat.getUnderReplicatedBytes() > 0) {
-        return Optional.of(
-            "server '%s' has %d under-replicated bytes"
-                .formatted(Membership.getName(server), heartbeat.getUnderReplicatedBytes()));
+      if (membership.isLive(server)
+          && heartbeat.getUnderReplicatedBytes() > heartbeat.getRecentWriteBytes()) {
+        return Optional.of(describeUnderReplication(server, heartbeat));
       }
     }
     double dirtyFraction =

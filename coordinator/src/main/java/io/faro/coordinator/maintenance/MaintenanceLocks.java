@@ -216,7 +216,8 @@ public final class MaintenanceLocks {
                 DrainOrder.newBuilder()
                     .setIncarnation(entry.getIncarnation())
                     .setTargetVersion(entry.getTargetVersion())
-                    .setAwaitSignal(lock.getExternal())
+                    .setAwaitSignal(
+                        lock.getExternal() || admission.findExitObstacle(server).isPresent())
                     .build());
   }
 
@@ -283,6 +284,16 @@ public final class MaintenanceLocks {
   }
 
   private Optional<String> findDrainObstacle(List<ServerRecord> servers) {
+    return findFlushObstacle(servers)
+        .or(
+            () ->
+                servers.stream()
+                    .filter(server -> membership.findDrainTarget(server) != null)
+                    .flatMap(server -> admission.findExitObstacle(server).stream())
+                    .findFirst());
+  }
+
+  private Optional<String> findFlushObstacle(List<ServerRecord> servers) {
     return servers.stream()
         .filter(
             server ->

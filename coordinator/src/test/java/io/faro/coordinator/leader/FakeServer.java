@@ -47,6 +47,7 @@ final class FakeServer {
   long dirtyBytes;
   long retainedBytes;
   long underReplicatedBytes;
+  long recentWriteBytes;
   long lossCount;
   DiskReport disk = DiskReport.newBuilder().setState("healthy").setFreeBytes(1_000).build();
   boolean appliesDeletions;
@@ -164,6 +165,7 @@ final class FakeServer {
             .setKnownMapVersion(clusterMap.getVersion())
             .setAcceptsMapDelta(true)
             .setUnderReplicatedBytes(underReplicatedBytes)
+            .setRecentWriteBytes(recentWriteBytes)
             .setLossCount(lossCount)
             .setFailure(lastResponse.hasDrainOrder() ? drainFailure : "")
             .setLoad(
@@ -207,12 +209,16 @@ final class FakeServer {
       removeShuffles(response.getDeletionsList());
     }
     DrainOrder order = response.getDrainOrder();
+    boolean wasDrained = drained;
     drained = order.getIncarnation() == incarnation && drainFailure.isEmpty();
     if (drained && !order.getAwaitSignal()) {
       drainExitCount++;
       cluster.recordDrainExit(this);
       terminate();
       scheduleRestart(order.getTargetVersion());
+    } else if (drained != wasDrained) {
+      // A server reports each change of its drain state at once.
+      cluster.time.execute(() -> sendRequest());
     }
   }
 

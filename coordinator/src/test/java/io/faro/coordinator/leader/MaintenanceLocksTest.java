@@ -79,6 +79,22 @@ class MaintenanceLocksTest {
   }
 
   @Test
+  void recentWritesDelayTheDrainInsteadOfTheAdmission() {
+    server.underReplicatedBytes = 7;
+    server.recentWriteBytes = 7;
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").hasLock()).isTrue();
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getDrained()).isFalse();
+    assertThat(acquire("s1").getWaitingReason()).contains("7 under-replicated bytes");
+
+    server.underReplicatedBytes = 0;
+    server.recentWriteBytes = 0;
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getDrained()).isTrue();
+  }
+
+  @Test
   void crashBeforeTheFlushStartsRepairDespiteTheLock() {
     server.drainFailure = "disk hangs";
     acquire("s1");

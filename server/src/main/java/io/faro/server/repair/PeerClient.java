@@ -75,7 +75,8 @@ final class PeerClient implements AutoCloseable {
   }
 
   /** Stores {@code blocks} on {@code peer}. The caller keeps them until the future completes. */
-  CompletableFuture<Void> push(Member peer, StoredGroup group, ByteBuf blocks, boolean sync, int topologyHash) {
+  CompletableFuture<Void> push(
+      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, int topologyHash) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
             .setApplicationId(group.applicationId())

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  *
  * <p>A server does not know which peer has the other copy of a block. Copies therefore count only
  * on the {@linkplain #listWatched watched} candidates of the group, and every holder checks the
- * group when one of those loses blocks or ceases to be watched, or when a push does not state
- * that the other copy is on one of them.
+ * group when one of those loses blocks or ceases to be watched, or when a push does not state that
+ * the other copy is on one of them.
  */
 final class RepairPolicy {
   static final int TARGET_COUNT = CandidateDepths.REPAIR_TARGETS;

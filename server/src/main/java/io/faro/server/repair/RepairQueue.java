@@ -24,6 +24,9 @@ final class RepairQueue {
     boolean pending;
     boolean busy;
 
+    /** Whether it is pending for an event or a failed pass, and not only for recent appends. */
+    boolean backlogged;
+
     /** How often an event made the group's replication uncertain. */
     long invalidationCount;
 
@@ -44,6 +47,7 @@ final class RepairQueue {
   private @Nullable ClusterMap accountedMap;
   private boolean leaving;
   private long pendingBytes;
+  private long backlogBytes;
 
   /**
    * Creates a queue.
@@ -66,6 +70,7 @@ final class RepairQueue {
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
     pendingBytes = 0;
+    backlogBytes = 0;
     for (StoredGroup group : groups) {
       Key key = toKey(group);
       Entry known = previousEntries.get(key);
@@ -85,10 +90,12 @@ final class RepairQueue {
       }
       if (effect != Effect.NONE || (nowLeaving && !leaving)) {
         entry.invalidationCount++;
+        entry.backlogged = true;
         entry.pending = true;
       }
       entry.pending |= hasUncopiedAppends(entry, nowLeaving);
       pendingBytes += entry.pending ? group.storedBytes() : 0;
+      backlogBytes += entry.backlogged ? group.storedBytes() : 0;
       if (entry.pending && !entry.busy) {
         runnableEntries.put(key, entry);
       }
@@ -144,12 +151,21 @@ final class RepairQueue {
     Entry entry = entries.get(toKey(pass.group));
     if (entry != null && entry.busy && entry.invalidationCount == pass.invalidationCount) {
       entry.copiedVersion = pass.group.version();
+      setBacklogged(entry, false);
       if (entry.group.version() == entry.copiedVersion || !hasUncopiedAppends(entry, leaving)) {
         entry.pending = false;
         pendingBytes -= entry.group.storedBytes();
       }
     }
     releasePass(pass);
+  }
+
+  /** Records that {@code pass} missed its goal. Its group is not offered until it is released. */
+  void failPass(Pass pass) {
+    Entry entry = entries.get(toKey(pass.group));
+    if (entry != null && entry.busy) {
+      setBacklogged(entry, true);
+    }
   }
 
   /** Offers the group of {@code pass} again if it is still pending. */
@@ -166,6 +182,18 @@ final class RepairQueue {
   /** Returns the bytes of the pending groups, an upper bound of the bytes that lack a copy. */
   long getPendingBytes() {
     return pendingBytes;
+  }
+
+  /** Returns the pending bytes that are not only due to recent appends. */
+  long getBacklogBytes() {
+    return backlogBytes;
+  }
+
+  private void setBacklogged(Entry entry, boolean backlogged) {
+    if (entry.backlogged != backlogged) {
+      entry.backlogged = backlogged;
+      backlogBytes += backlogged ? entry.group.storedBytes() : -entry.group.storedBytes();
+    }
   }
 
   private void markPending(Entry entry) {

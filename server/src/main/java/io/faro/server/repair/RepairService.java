@@ -43,9 +43,15 @@ public final class RepairService implements AutoCloseable {
    * A consistent view of the remaining work.
    *
    * @param clusterMap the map that {@code pendingBytes} accounts for; empty if there is none yet
+   * @param backlogBytes the part of {@code pendingBytes} that is not only due to recent appends
    * @param leaving whether {@code pendingBytes} assumes that this server's copies disappear
    */
-  public record Progress(ClusterMap clusterMap, long pendingBytes, boolean leaving) {}
+  public record Progress(
+      ClusterMap clusterMap, long pendingBytes, long backlogBytes, boolean leaving) {
+    public Progress addRecentBytes(long byteCount) {
+      return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, leaving);
+    }
+  }
 
   private final BlockStore store;
   private final EventLoop loop;
@@ -75,7 +81,8 @@ public final class RepairService implements AutoCloseable {
    *
    * @param accountedMap the map of a {@link Progress} without pending bytes before the last planned
    *     stop; if null, every group is checked
-   * @param onSettled called when the pending bytes become zero or nonzero, or the map changes
+   * @param onSettled called when the pending or backlog bytes become zero or nonzero, or the map
+   *     changes
    */
   public RepairService(
       RpcClient client,
@@ -89,7 +96,8 @@ public final class RepairService implements AutoCloseable {
     this.loop = platform.newEventLoop("repair");
     this.queue = new RepairQueue(accountedMap);
     this.onSettled = onSettled;
-    this.progress = new Progress(accountedMap == null ? ClusterMap.EMPTY : accountedMap, 0, false);
+    this.progress =
+        new Progress(accountedMap == null ? ClusterMap.EMPTY : accountedMap, 0, 0, false);
     CopyThrottle throttle =
         new CopyThrottle(
             platform, loop, () -> computeRate(settings.maxBytesPerSecond()), copiedBytesCounter);
@@ -149,8 +157,7 @@ public final class RepairService implements AutoCloseable {
   public Progress getProgress() {
     // A scan publishes its progress before it subtracts from unscannedBytes.
     long recentBytes = unscannedBytes.get();
-    Progress scanned = progress;
-    return new Progress(scanned.clusterMap, scanned.pendingBytes + recentBytes, scanned.leaving);
+    return progress.addRecentBytes(recentBytes);
   }
 
   @Override
@@ -242,8 +249,8 @@ public final class RepairService implements AutoCloseable {
     if (failure == null) {
       store.clearSingleCopy(pass.group());
       queue.finishPass(pass);
-      publishProgress();
     } else {
+      queue.failPass(pass);
       logFailure(pass.group(), failure);
       loop.schedule(
           RETRY_DELAY,
@@ -252,17 +259,20 @@ public final class RepairService implements AutoCloseable {
             scheduleScan();
           });
     }
+    publishProgress();
     startPasses();
   }
 
   private void publishProgress() {
     Progress previous = progress;
-    progress = new Progress(clusterMap, queue.getPendingBytes(), leaving);
-    boolean flipped = (previous.pendingBytes == 0) != (progress.pendingBytes == 0);
-    if (flipped) {
-      LOG.info("Bytes of groups that wait for a repair: {}", progress.pendingBytes);
+    progress = new Progress(clusterMap, queue.getPendingBytes(), queue.getBacklogBytes(), leaving);
+    boolean backlogFlipped = (previous.backlogBytes == 0) != (progress.backlogBytes == 0);
+    if (backlogFlipped) {
+      LOG.info("Bytes of groups that wait for a repair: {}", progress.backlogBytes);
     }
-    if (flipped || previous.clusterMap.getVersion() != clusterMap.getVersion()) {
+    if (backlogFlipped
+        || (previous.pendingBytes == 0) != (progress.pendingBytes == 0)
+        || previous.clusterMap.getVersion() != clusterMap.getVersion()) {
       onSettled.run();
     }
   }

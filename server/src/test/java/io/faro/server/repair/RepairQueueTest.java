@@ -67,6 +67,26 @@ class RepairQueueTest {
   }
 
   @Test
+  void onlyALossOrAFailedPassIsBacklog() {
+    int unwatchedId = ORDER.get(50).serverId();
+    queue.update(List.of(GROUP), MAP, unwatchedId, false);
+    assertThat(queue.getBacklogBytes()).isZero();
+    Pass failedPass = queue.startPass();
+    queue.failPass(failedPass);
+    assertThat(queue.getBacklogBytes()).isEqualTo(GROUP.storedBytes());
+
+    queue.releasePass(failedPass);
+    Pass pass = queue.startPass();
+    queue.update(List.of(newGroup(2)), MAP, unwatchedId, false);
+    queue.finishPass(pass);
+    assertThat(queue.getPendingBytes()).isPositive();
+    assertThat(queue.getBacklogBytes()).isZero();
+
+    queue.update(List.of(newGroup(2)), newMap(2), unwatchedId, false);
+    assertThat(queue.getBacklogBytes()).isEqualTo(GROUP.storedBytes());
+  }
+
+  @Test
   void holderThatIsWatchedOnlyWhileAnotherIsDeadIsTemporary() {
     List<Member> order = new ArrayList<>(ORDER);
     Member first = order.get(0);
