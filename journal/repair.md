@@ -68,14 +68,47 @@ a reading of the code had suggested:
 |---|---|
 | The displaced server refuses the push, or copies before it acknowledges | Its own map may be outdated too, and it does nothing for racks. |
 | Repeat the check once, 10 s after the change | Until then, the status says that repair has finished. |
-| Check the appends to an affected group for 10 s after the change | Built. It needs nothing from the writer. |
-| Each slice carries a hash of the servers, domains and racks under which it was placed, and a mismatch starts a check | Not built: it changes the protocol and the writer, and does not cover clients of 0.1.0. It needs no time limit. |
+| Check the appends to an affected group for 10 s after the change | Built first, and replaced. It missed an idle client with an old handle, a holder that restarted, and a writer that used an unwatched server because no watched one answered. |
+| Each slice names the server of its other copy | Every redirect and hedge would have to tell the first holder about the replacement, and wait for its answer. |
+| Each slice carries a hash of the members' ids, domains and racks, and a mismatch starts a check | Built. |
 
-Only joins and changes of rack or domain open the interval, because a member's status is not part of the candidate order. Crashes and
-planned restarts therefore cost nothing more. The cost under load after a join was not measured.
+The hash states that the other copy goes to a server that is watched under this topology, whichever servers are dead. A member's status is not
+hashed, so crashes and waves cause no mismatch. If a writer selects a later candidate, or adopts another topology between two copies of a slice, it
+sends a value that matches no map, and sends the slice again to a holder that had the earlier value. Ordinary redirects send nothing more. Repair's
+pushes carry the hash too. A mismatch makes the writer refresh its map.
 
-Three cases remain. An idle client can start to write with a handle of any age, and a holder that restarts within the 10 s forgets the change;
-the hash would close both. And a writer with a current map uses an unwatched server when no watched one can take the copy.
+`MembershipChangeTest` fails on the timer with a map of 120 s, and with a writer that reaches only one watched server. The second case also fails
+with the hash but without the resend.
+
+Any join makes holders check every group that an outdated writer appends to, not only those whose order changed. That cost was not measured under load.
+Clients of 0.1.0 send no hash, and have lost the 10 s of the timer. Checking all their writes would keep the status above zero, and a coordinator of 0.1.0
+would then admit no wave.
+
+## Recent writes starved a wave
+
+A wave needed zero under-replicated bytes on all its servers at once. A single-copy write counts for up to 250 ms until the next scan, and then for
+one pass, so the chance falls exponentially with the wave's size. In the simulation, each server of the first wave got 10 such writes a second:
+
+| Servers in the wave | Before | After, until all had exited |
+|---|---|---|
+| 1 | Exited after 0.01 s, with the only copy of a block | 0.08 s |
+| 3 | Not exited after 120 s | 0.16 s |
+| 5 | Not exited after 120 s | 0.15 s |
+
+With one write in 50 ms and waves of one, a first test passed on the faulty code: a pass is shorter than that, and its end triggers a heartbeat.
+
+| Option | Problem |
+|---|---|
+| Ignore a few bytes, or young ones | The wave takes their only copy. |
+| Require that each server has reported zero at some time | The same, and one busy server still starves. |
+| Always drain first, and then wait for repair | After a loss, the wave refuses writes for minutes, and its lock expires. |
+| Admit despite recent writes, and order the exit when the draining server reports zero | Built. The drain ends new writes, so the wait is finite. It adds a heartbeat, in parallel with the flush. |
+
+A loss or a failed pass still blocks admission, and only those are logged. Servers of 0.1.0 do not report which bytes are recent, so their waves wait as before.
+
+The scan was not the cause. With 400 members, `RepairQueue.update` took 0.6 ms for 5,000 groups and 13 ms for 50,000, at most four times a second. After a loss it
+took 0.11 and 0.86 s once, on the repair thread. The time to list the groups is not included. Whether the writes of the run on 400 servers were single copies or
+copies on unwatched servers is not known; both count as recent.
 
 ## The status of a server that cannot check
 

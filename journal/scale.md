@@ -311,7 +311,7 @@ Too few cores were left for a repeat, so 392 servers ran 14 to a machine of 4 co
   Java load machine, the CPU was saturated, the free memory fell from 13 GB to 0 in five minutes, and one process was killed. Four more shards had not finished when the machines were released.
   The next section has the cause.
 - **Waves took 33 to 58 s.** At the timeout, the upgrade waited for 4 KB of under-replicated blocks. On one machine, each server's repair queue
-  filled and emptied about 300 times, presumably for single copies that writers had saved while their other candidates were late.
+  filled and emptied about 300 times, presumably for single copies that writers had saved while their other candidates were late. See [repair.md](repair.md#recent-writes-starved-a-wave).
 
 ### Why the load processes grew
 
