@@ -28,6 +28,8 @@ public final class GroupAdministration {
     this.writer = writer;
     this.state = writer.getState();
     this.group = group;
+    // The first status must already list the members that have yet to join.
+    group.requestMembers(state.getCluster().getCoordinatorAddressesList());
   }
 
   public static boolean isHealthy(CoordinatorStatus member) {

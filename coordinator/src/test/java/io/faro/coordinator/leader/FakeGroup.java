@@ -17,6 +17,8 @@ final class FakeGroup implements CoordinatorGroup {
   /** Each entry is the address, and "as leader" or "as follower". */
   final List<String> restarts = new ArrayList<>();
 
+  List<String> requestedAddresses = List.of();
+
   private final FakeCluster cluster;
   private final Map<String, CoordinatorStatus.Builder> membersByAddress = new TreeMap<>();
 
@@ -46,6 +48,7 @@ final class FakeGroup implements CoordinatorGroup {
 
   @Override
   public void requestMembers(List<String> addresses) {
+    requestedAddresses = addresses;
     membersByAddress.keySet().retainAll(addresses);
   }
 

@@ -36,6 +36,17 @@ class MembershipTest {
   private final FakeCluster cluster = new FakeCluster(4);
   private final FakeServer server = cluster.servers.get(1);
 
+  /** Otherwise the first status of a new group would have one coordinator, and be healthy. */
+  @Test
+  void newLeaderRequestsTheIntendedCoordinatorsBeforeItsFirstAnswer() {
+    cluster.failOver();
+    cluster.group.requestedAddresses = List.of();
+
+    List<String> addresses = cluster.call(leader -> cluster.group.requestedAddresses);
+
+    assertThat(addresses).containsExactly("c1:1", "c2:1", "c3:1");
+  }
+
   @Test
   void silentServerIsDeadAfterTheTimeoutAndActiveWhenItReturns() {
     server.silent = true;
