@@ -21,10 +21,12 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
+import io.faro.transport.proto.CachedGroup;
 import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushSlice;
+import io.faro.transport.proto.StandbyRequest;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.Reply;
@@ -120,6 +122,7 @@ final class WarmUp {
         pushBlocks(attemptId);
         readPartition(attemptId);
       }
+      requestStandby();
     } finally {
       store.deleteApplication(SHUFFLE.applicationId());
     }
@@ -141,6 +144,15 @@ final class WarmUp {
     PushRequest request =
         PushRequest.newBuilder().setApplicationId(SHUFFLE.applicationId()).addSlices(slice).build();
     call(Methods.PUSH, request, Unpooled.wrappedBuffer(blocks));
+  }
+
+  /** Peers of the next wave send this request while the server serves jobs. No server has id 0. */
+  private void requestStandby() {
+    CachedGroup.Builder group =
+        CachedGroup.newBuilder()
+            .setApplicationId(SHUFFLE.applicationId())
+            .setPlacement(ProtoConversions.toProto(PLACEMENT));
+    call(Methods.SET_STANDBY, StandbyRequest.newBuilder().addGroups(group).build(), Unpooled.EMPTY_BUFFER);
   }
 
   /** Locates one partition in memory and on disk, and fetches the first range that is listed. */

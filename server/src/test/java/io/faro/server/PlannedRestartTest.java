@@ -56,6 +56,7 @@ class PlannedRestartTest extends ClusterFixture {
 
     ServerStatus status = cluster.getStatus(1);
     assertThat(status.requestCounts().get("push")).isPositive();
+    assertThat(status.requestCounts().get("set_standby")).isPositive();
     assertThat(status.counters().get(Counter.PUSHED_BYTES)).isZero();
     assertThat(status.storage().storedBytes()).isEqualTo(storedBytes);
     assertThat(cluster.connect(1).readAttempts()).containsExactly(1L);

@@ -1,8 +1,11 @@
 package io.faro.transport;
 
+import io.faro.transport.proto.WaitEntry;
 import io.faro.transport.proto.WaitTimes;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A running sum of {@link WaitTimes}, of bounded size. Not thread-safe. */
@@ -22,10 +25,8 @@ public final class WaitSum {
             totals.getReadUnavailableMillis() + added.getReadUnavailableMillis())
         .setFetchMillis(totals.getFetchMillis() + added.getFetchMillis())
         .setPushMillis(totals.getPushMillis() + added.getPushMillis());
-    added
-        .getMillisByShuffleIdMap()
-        .forEach((id, millis) -> addEntry(millisByShuffleId, id, millis));
-    added.getMillisByServerIdMap().forEach((id, millis) -> addEntry(millisByServerId, id, millis));
+    addEntries(millisByShuffleId, added.getMillisByShuffleIdList());
+    addEntries(millisByServerId, added.getMillisByServerIdList());
     if (added.hasMinRemainingReadMillis()
         && (!totals.hasMinRemainingReadMillis()
             || added.getMinRemainingReadMillis() < totals.getMinRemainingReadMillis())) {
@@ -36,8 +37,16 @@ public final class WaitSum {
   public WaitTimes.Builder toWaitTimes() {
     return totals
         .clone()
-        .putAllMillisByShuffleId(millisByShuffleId)
-        .putAllMillisByServerId(millisByServerId);
+        .addAllMillisByShuffleId(toEntries(millisByShuffleId))
+        .addAllMillisByServerId(toEntries(millisByServerId));
+  }
+
+  public static List<WaitEntry> toEntries(Map<Integer, Long> millisById) {
+    List<WaitEntry> entries = new ArrayList<>(millisById.size());
+    for (Map.Entry<Integer, Long> entry : millisById.entrySet()) {
+      entries.add(WaitEntry.newBuilder().setId(entry.getKey()).setMillis(entry.getValue()).build());
+    }
+    return entries;
   }
 
   /**
@@ -50,5 +59,11 @@ public final class WaitSum {
           Collections.min(amountsById.entrySet(), Map.Entry.comparingByValue()).getKey());
     }
     amountsById.merge(id, amount, Long::sum);
+  }
+
+  private static void addEntries(Map<Integer, Long> millisById, List<WaitEntry> entries) {
+    for (WaitEntry entry : entries) {
+      addEntry(millisById, entry.getId(), entry.getMillis());
+    }
   }
 }

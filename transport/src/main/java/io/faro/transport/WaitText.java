@@ -1,6 +1,7 @@
 package io.faro.transport;
 
 import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.WaitEntry;
 import java.util.Map;
 import java.util.stream.Collectors;
 
@@ -12,7 +13,7 @@ public final class WaitText {
 
   /** Returns the shuffles with the longest waits, as in {@code shuffle 3 (1.5s)}. */
   public static String formatShuffles(ApplicationStatus application) {
-    return formatLongest("shuffle ", application.getWaitTimes().getMillisByShuffleIdMap());
+    return formatLongest("shuffle ", application.getWaitTimes().getMillisByShuffleIdList().stream().collect(Collectors.toMap(WaitEntry::getId, WaitEntry::getMillis, Long::sum)));
   }
 
   /** Returns the names of the servers with the longest waits, as in {@code server-2 (1.5s)}. */

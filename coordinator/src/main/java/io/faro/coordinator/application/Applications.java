@@ -30,6 +30,7 @@ import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.RpcError;
+import io.faro.transport.proto.WaitEntry;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
@@ -367,15 +368,12 @@ public final class Applications {
             .setWaitTimes(waits)
             .setQuotaBytes(quota.getBytes())
             .setDisksFull(disksFull && application.isRunning());
-    waits
-        .getMillisByServerIdMap()
-        .forEach(
-            (serverId, millis) -> {
-              ServerRecord server = state.findServer(serverId);
-              if (server != null) {
-                status.putWaitMillisByServerName(Membership.getName(server), millis);
-              }
-            });
+    for (WaitEntry entry : waits.getMillisByServerIdList()) {
+      ServerRecord server = state.findServer(entry.getId());
+      if (server != null) {
+        status.putWaitMillisByServerName(Membership.getName(server), entry.getMillis());
+      }
+    }
     return status.build();
   }
 

@@ -2,10 +2,12 @@ package io.faro.client.internal.connection;
 
 import io.faro.client.WaitCause;
 import io.faro.transport.WaitSum;
+import io.faro.transport.proto.WaitEntry;
 import io.faro.transport.proto.WaitTimes;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -60,8 +62,8 @@ public final class WaitRecorder {
         .min()
         .ifPresent(times::setMinRemainingReadMillis);
     return times
-        .putAllMillisByShuffleId(takeMillis(nanosByShuffleId))
-        .putAllMillisByServerId(takeMillis(nanosByServerId))
+        .addAllMillisByShuffleId(takeEntries(nanosByShuffleId))
+        .addAllMillisByServerId(takeEntries(nanosByServerId))
         .setPushMillis(takeMillis(WaitCause.PUSH))
         .setFlowControlMillis(takeMillis(WaitCause.FLOW_CONTROL))
         .setWriteRedirectMillis(takeMillis(WaitCause.WRITE_REDIRECT))
@@ -70,12 +72,12 @@ public final class WaitRecorder {
         .build();
   }
 
-  private static Map<Integer, Long> takeMillis(Map<Integer, Long> nanosById) {
+  private static List<WaitEntry> takeEntries(Map<Integer, Long> nanosById) {
     Map<Integer, Long> millisById = new HashMap<>(nanosById);
     nanosById.clear();
     millisById.replaceAll((id, nanos) -> TimeUnit.NANOSECONDS.toMillis(nanos));
     millisById.values().removeIf(millis -> millis == 0);
-    return millisById;
+    return WaitSum.toEntries(millisById);
   }
 
   private long takeMillis(WaitCause cause) {
