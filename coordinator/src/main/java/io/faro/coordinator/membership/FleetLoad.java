@@ -33,8 +33,18 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
   /** Nor do unread cached blocks below this fraction of a buffer. */
   private static final double RETAINED_THRESHOLD = 0.5;
 
+  /** Buffers are filling if dirty and unread cached blocks take this fraction of them. */
+  private static final double FILLING_THRESHOLD = 0.5;
+
+  /** While they are, a server is overloaded if its dirty fraction is this far above the mean. */
+  private static final double MAX_DIRTY_EXCESS = 1 / 8.0;
+
+  /** So is one whose dirty and retained fractions together are this far above the mean. */
+  private static final double MAX_OCCUPIED_EXCESS = 1 / 16.0;
+
   /**
-   * Avoided servers count as full. One that flushes ahead counts as at least as dirty as the mean
+   * Avoided and overloaded servers count as full, because a wide shuffle gives all others an equal
+   * share, whatever their load (journal/cache-policy.md). One that flushes ahead counts as at least as dirty as the mean
    * of those that do not, because it would otherwise attract more writes than its disk can take.
    */
   public static FleetLoad compute(
@@ -47,7 +57,7 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
     byte[] loads = new byte[state.getCluster().getNextServerId()];
     Arrays.fill(loads, (byte) NOT_SERVING);
     double dirtyFractionSum = 0;
-    double retainedFractionSum = 0;
+    double occupiedFractionSum = 0;
     double maxPushRate = 1;
     for (ServerRecord server : state.getServers()) {
       ServerActivity activity = membership.getActivity(server);
@@ -55,15 +65,15 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
       if (isServing(server, membership)) {
         servingServers.add(server);
         dirtyFractionSum += getDirtyFraction(load);
-        retainedFractionSum += getRetainedFraction(load);
+        occupiedFractionSum += getOccupiedFraction(load);
         maxPushRate = Math.max(maxPushRate, activity.getPushBytesPerSecond());
       } else if (!activity.hasHeartbeat()
           && server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
         loads[Membership.getId(server)] = UNKNOWN;
       }
     }
-    // Avoiding many servers would then push unread blocks out of the other servers' caches.
-    boolean cachesFilling = retainedFractionSum > RETAINED_THRESHOLD * servingServers.size();
+    double meanDirtyFraction = dirtyFractionSum / Math.max(1, servingServers.size());
+    double meanOccupiedFraction = occupiedFractionSum / Math.max(1, servingServers.size());
     double usualDirtyFraction =
         servingServers.stream()
             .filter(server -> !flushAheadIds.contains(Membership.getId(server)))
@@ -74,15 +84,20 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
     for (ServerRecord server : servingServers) {
       int serverId = Membership.getId(server);
       double minDirtyFraction = flushAheadIds.contains(serverId) ? usualDirtyFraction : 0;
-      loads[serverId] =
-          (byte)
-              ((cachesFilling ? nextWaveIds : avoidedIds).contains(serverId)
-                  ? FULL
-                  : computeLoad(membership.getActivity(server), minDirtyFraction, maxPushRate));
+      ServerActivity activity = membership.getActivity(server);
+      ServerLoad load = activity.getHeartbeat().getLoad();
+      // Filling buffers have no room for the blocks of many waves.
+      boolean avoided =
+          meanOccupiedFraction > FILLING_THRESHOLD
+              ? nextWaveIds.contains(serverId)
+                  || getDirtyFraction(load) > meanDirtyFraction + MAX_DIRTY_EXCESS
+                  || getOccupiedFraction(load) > meanOccupiedFraction + MAX_OCCUPIED_EXCESS
+              : avoidedIds.contains(serverId);
+      loads[serverId] = (byte) (avoided ? FULL : computeLoad(activity, minDirtyFraction, maxPushRate));
     }
     return new FleetLoad(
         ByteString.copyFrom(loads),
-        dirtyFractionSum / Math.max(1, servingServers.size()),
+        meanDirtyFraction,
         areDisksFull(state, membership));
   }
 
@@ -106,6 +121,10 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
 
   public static double getDirtyFraction(ServerLoad load) {
     return (double) load.getDirtyBytes() / Math.max(1, load.getBufferCapacityBytes());
+  }
+
+  private static double getOccupiedFraction(ServerLoad load) {
+    return getDirtyFraction(load) + getRetainedFraction(load);
   }
 
   private static double getRetainedFraction(ServerLoad load) {

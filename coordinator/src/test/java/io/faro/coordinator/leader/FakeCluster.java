@@ -13,6 +13,7 @@ import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.rpc.RpcException;
@@ -109,6 +110,11 @@ final class FakeCluster {
         current ->
             current.serverAdministration.describeServer(
                 current.membership.resolveServer(server.name)));
+  }
+
+  byte[] getServerLoads(long applicationId) {
+    RenewLeaseRequest renewal = RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
+    return call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray();
   }
 
   long registerApplication(RegisterApplicationRequest.Builder request) {

@@ -307,14 +307,19 @@ class MembershipTest {
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
     cluster.runSeconds(2);
-    ByteString loads =
-        cluster
-            .call(
-                leader ->
-                    leader.renewLease(
-                        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build()))
-            .getServerLoads();
-    assertThat(loads.toByteArray()).containsExactly(255, 0, 101, 255, 0);
+    assertThat(cluster.getServerLoads(applicationId)).containsExactly(255, 0, 101, 255, 0);
+  }
+
+  @Test
+  void withFillingBuffersAWriteBacklogOrAFullerCacheCountsAsFull() {
+    cluster.servers.forEach(other -> other.retainedBytes = 70);
+    cluster.servers.get(0).dirtyBytes = 40;
+    cluster.servers.get(0).retainedBytes = 30;
+    cluster.servers.get(2).retainedBytes = 90;
+    long applicationId =
+        cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
+    cluster.runSeconds(2);
+    assertThat(cluster.getServerLoads(applicationId)).containsExactly(255, 254, 50, 254, 50);
   }
 
   private ByteString encodeUpdate(long knownVersion, boolean acceptsDelta) {

@@ -82,9 +82,7 @@ class UpgradeTest {
 
     cluster.runSeconds(90);
     assertThat(listFlushingServers()).containsExactly("s3");
-    RenewLeaseRequest renewal =
-        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
-    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
+    assertThat(cluster.getServerLoads(applicationId))
         .containsExactly(255, 0, 255, 254, 0, 0, 0, 0);
   }
 
@@ -98,9 +96,7 @@ class UpgradeTest {
     cluster.runSeconds(5);
 
     assertThat(listFlushingServers()).hasSize(11);
-    RenewLeaseRequest renewal =
-        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
-    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
+    assertThat(cluster.getServerLoads(applicationId))
         .containsExactly(255, 255, 254, 254, 254, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
@@ -109,7 +105,7 @@ class UpgradeTest {
     cluster = new FakeCluster(12);
     cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(10));
     cluster.servers.forEach(server -> server.retainedBytes = 60);
-    cluster.servers.get(11).retainedBytes = 90;
+    cluster.servers.get(11).retainedBytes = 66;
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
     runCommand(commands -> commands.startUpgrade(newRequest("").build()));
@@ -118,10 +114,23 @@ class UpgradeTest {
     assertThat(cluster.servers)
         .filteredOn(server -> server.running && server.lastResponse.getRestartsNext())
         .containsExactly(cluster.servers.get(1));
-    RenewLeaseRequest renewal =
-        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
-    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray())
-        .containsExactly(255, 255, 254, 25, 25, 25, 25, 25, 25, 25, 25, 25, 101);
+    assertThat(cluster.getServerLoads(applicationId))
+        .containsExactly(255, 255, 254, 25, 25, 25, 25, 25, 25, 25, 25, 25, 40);
+  }
+
+  @Test
+  void withWriteBacklogsNewGroupsAvoidOnlyTheNextWave() {
+    cluster = new FakeCluster(12);
+    cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(10));
+    cluster.servers.forEach(server -> server.dirtyBytes = 50);
+    cluster.servers.forEach(server -> server.retainedBytes = 40);
+    long applicationId =
+        cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
+    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runSeconds(5);
+
+    assertThat(cluster.getServerLoads(applicationId))
+        .containsExactly(255, 255, 254, 63, 63, 63, 63, 63, 63, 63, 63, 63, 63);
   }
 
   @Test
