@@ -43,6 +43,9 @@ class WriteDiagnosisTest extends ClientTestBase {
 
     assertThat(servers.stream().flatMap(server -> server.reportedWaits.stream()))
         .singleElement()
-        .satisfies(times -> assertThat(times.getMillisByServerIdList()).anyMatch(entry -> entry.getId() == 2 && entry.getMillis() > 499));
+        .satisfies(
+            times ->
+                assertThat(times.getMillisByServerIdList())
+                    .anyMatch(entry -> entry.getId() == 2 && entry.getMillis() > 499));
   }
 }

@@ -152,7 +152,10 @@ final class WarmUp {
         CachedGroup.newBuilder()
             .setApplicationId(SHUFFLE.applicationId())
             .setPlacement(ProtoConversions.toProto(PLACEMENT));
-    call(Methods.SET_STANDBY, StandbyRequest.newBuilder().addGroups(group).build(), Unpooled.EMPTY_BUFFER);
+    call(
+        Methods.SET_STANDBY,
+        StandbyRequest.newBuilder().addGroups(group).build(),
+        Unpooled.EMPTY_BUFFER);
   }
 
   /** Locates one partition in memory and on disk, and fetches the first range that is listed. */

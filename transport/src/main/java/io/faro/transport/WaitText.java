@@ -13,7 +13,10 @@ public final class WaitText {
 
   /** Returns the shuffles with the longest waits, as in {@code shuffle 3 (1.5s)}. */
   public static String formatShuffles(ApplicationStatus application) {
-    return formatLongest("shuffle ", application.getWaitTimes().getMillisByShuffleIdList().stream().collect(Collectors.toMap(WaitEntry::getId, WaitEntry::getMillis, Long::sum)));
+    return formatLongest(
+        "shuffle ",
+        application.getWaitTimes().getMillisByShuffleIdList().stream()
+            .collect(Collectors.toMap(WaitEntry::getId, WaitEntry::getMillis, Long::sum)));
   }
 
   /** Returns the names of the servers with the longest waits, as in {@code server-2 (1.5s)}. */

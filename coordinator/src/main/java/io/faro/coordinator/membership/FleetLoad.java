@@ -44,8 +44,9 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
 
   /**
    * Avoided and overloaded servers count as full, because a wide shuffle gives all others an equal
-   * share, whatever their load (journal/cache-policy.md). One that flushes ahead counts as at least as dirty as the mean
-   * of those that do not, because it would otherwise attract more writes than its disk can take.
+   * share, whatever their load (journal/cache-policy.md). One that flushes ahead counts as at least
+   * as dirty as the mean of those that do not, because it would otherwise attract more writes than
+   * its disk can take.
    */
   public static FleetLoad compute(
       ClusterState state,
@@ -93,12 +94,11 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
                   || getDirtyFraction(load) > meanDirtyFraction + MAX_DIRTY_EXCESS
                   || getOccupiedFraction(load) > meanOccupiedFraction + MAX_OCCUPIED_EXCESS
               : avoidedIds.contains(serverId);
-      loads[serverId] = (byte) (avoided ? FULL : computeLoad(activity, minDirtyFraction, maxPushRate));
+      loads[serverId] =
+          (byte) (avoided ? FULL : computeLoad(activity, minDirtyFraction, maxPushRate));
     }
     return new FleetLoad(
-        ByteString.copyFrom(loads),
-        meanDirtyFraction,
-        areDisksFull(state, membership));
+        ByteString.copyFrom(loads), meanDirtyFraction, areDisksFull(state, membership));
   }
 
   /** A server that has yet to report its disks counts as having space. */

@@ -113,7 +113,8 @@ final class FakeCluster {
   }
 
   byte[] getServerLoads(long applicationId) {
-    RenewLeaseRequest renewal = RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
+    RenewLeaseRequest renewal =
+        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
     return call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray();
   }
 

@@ -23,7 +23,6 @@ import io.faro.transport.proto.MemberList;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
-import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;

@@ -16,7 +16,6 @@ import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
-import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
@@ -82,8 +81,7 @@ class UpgradeTest {
 
     cluster.runSeconds(90);
     assertThat(listFlushingServers()).containsExactly("s3");
-    assertThat(cluster.getServerLoads(applicationId))
-        .containsExactly(255, 0, 255, 254, 0, 0, 0, 0);
+    assertThat(cluster.getServerLoads(applicationId)).containsExactly(255, 0, 255, 254, 0, 0, 0, 0);
   }
 
   @Test
