@@ -17,13 +17,21 @@ A leader steps down in `LeaderStateImpl.checkLeadership`, if no majority has res
 | A peer is being added | The check does not run. A failed attempt ends after 4.2 s, but the coordinator starts the next within 0.25 s if the peer answers polls. |
 | The thread has died from an exception | The check never runs again, and nothing commits. Heartbeats continue, so no follower starts an election. |
 
-**The original failure was not reproduced.** The test's steps ran 88 times without the browser, three clusters at once on two
-cores beside builds. The leader answered 503 after 1.1 to 2.7 s each time. The last two states were forced in
-`IsolatedLeaderTest`, and in both the isolated leader still led after the test's 60 s. Only the last fits the failed test, which
-adds no peer at that point, but no cause of such an exception is known.
+The last two states were forced in `IsolatedLeaderTest`, and in both the isolated leader still led after the test's 60 s.
+The failed test adds no peer at that point, and no cause of a dead thread is known.
 
-Wrong guess: that the page had shown `Healthy` while the group still had one voter. A new leader lists only the voters until its
-first tick, but that is 250 ms, and the servers must register within it. No run saw it.
+## The likely cause: a group of one
+
+A new group starts with one voter, whose leader adds the others about a second later. Until its first tick, up to 250 ms, a
+leader listed only the voters. If a server had registered by then, the status had one coordinator and was `Healthy`, and
+`LocalCluster.start` returned. A test that then kills the other two leaves a legitimate leader, which reports them as unreachable.
+
+I first rejected this, because servers would have to register within 250 ms. In one log both did so within 50 ms. In 1 of 70 starts with
+a late first coordinator, `start` returned 1.1 s before the page showed a healthy group. A leader now lists the intended members
+from its first answer on.
+
+**The failure itself was not reproduced.** The test's steps ran without the browser on two shared cores, 88 times unchanged and
+132 times with other start orders and faster polling. The page was never healthy with one coordinator, and the leader always stepped down.
 
 ## What an outdated leader could do
 
@@ -45,6 +53,14 @@ lease renewals and heartbeats that the real leader never saw.
 The lease is 0.7 s from the sending of a request that a majority accepted. Ratis's own response times were not usable, because
 they also count a refusal with a higher term. A leader with no such request in 2.8 s refuses requests, whatever its role in Ratis,
 so that clients move on. A dead Ratis thread ends the process.
+
+| | Before | After |
+|---|---|---|
+| From the kill of both peers to a 503, three clusters on two cores | 1.1 to 2.7 s (88 runs) | 1.7 to 2.2 s (39 runs) |
+| The same with one cluster | 1.3 to 1.5 s (18 runs) | 2.0 to 2.2 s (17 runs) |
+
+The empty entry is an event, so it restarts Ratis's 1.4 s. The followers' election does not depend on that. An idle group appended
+no entry during 3,000 status requests in over a minute. A loaded group was not measured.
 
 A leadership transfer, or a candidate that is delayed between its pre-vote and its vote, can elect a leader within a lease. An
 answer can then be 0.7 s old. The simulation keeps a deposed leader's lease for up to 3 s, so that no guarantee depends on it.
