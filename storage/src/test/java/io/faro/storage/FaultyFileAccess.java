@@ -37,6 +37,7 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   volatile long capacityBytes;
 
   volatile Runnable syncObserver = () -> {};
+  volatile Runnable readObserver = () -> {};
 
   /** If set, the buffer is in a file there. */
   volatile @Nullable Path bufferDirectory;
@@ -70,6 +71,7 @@ final class FaultyFileAccess extends ForwardingFileAccess {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
         check(directory, false);
+        readObserver.run();
         readBytes.addAndGet(destination.remaining());
         super.read(destination, position);
       }

@@ -3,15 +3,15 @@ package io.faro.server.read;
 import io.faro.server.request.WaiterDispatcher;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,18 +19,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a fixed amount of memory among applications. The one that holds least goes next, and a
  * grant leaves a quarter of that application's usage free. So one application takes up to 4/5, and
- * competing ones converge to equal shares. Thread-safe; futures complete with no lock held.
+ * competing ones converge to equal shares. Otherwise small requests go before large ones.
+ * Thread-safe; futures complete with no lock held.
  */
 final class MemoryBudget {
   private static final int SHARE_FACTOR = 4;
+
+  /** Smaller requests pass a waiting one until this multiple of its size has been granted. */
+  private static final int BYPASS_FACTOR = 16;
 
   /** Bounds the heap that waiting requests occupy. */
   private static final long MAX_QUEUED_HEAP_BYTES = 64 << 20;
 
   private static final int WAITER_HEAP_BYTES = 512;
 
+  private static final Comparator<Waiter> DEADLINE_ORDER =
+      Comparator.comparingLong(Waiter::deadlineBytes).thenComparingLong(Waiter::sequenceNumber);
+
+  /**
+   * {@code deadlineBytes} is the value of {@link #grantedBytes} from which no new request passes.
+   */
   private record Waiter(
       long applicationId,
+      long deadlineBytes,
+      long sequenceNumber,
       long byteCount,
       int heapBytes,
       BooleanSupplier isNeeded,
@@ -39,13 +51,16 @@ final class MemoryBudget {
   private final long capacityBytes;
   private final WaiterDispatcher dispatcher = new WaiterDispatcher(this, this::pollGrant);
 
-  /** An application that gets a grant moves to the end, so equal ones take turns. */
-  private final Map<Long, Deque<Waiter>> waitersByApplication = new LinkedHashMap<>();
+  private final Map<Long, Queue<Waiter>> waitersByApplication = new LinkedHashMap<>();
 
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
   private long reservedBytes;
   private long queuedHeapBytes;
+  private long requestCount;
+
+  /** The sum of all grants to waiters. */
+  private long grantedBytes;
 
   MemoryBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -59,14 +74,17 @@ final class MemoryBudget {
    */
   CompletableFuture<Reservation> reserve(
       long applicationId, long byteCount, int requestBytes, BooleanSupplier isNeeded) {
-    Waiter waiter =
-        new Waiter(
-            applicationId,
-            byteCount,
-            requestBytes + WAITER_HEAP_BYTES,
-            isNeeded,
-            new CompletableFuture<>());
+    Waiter waiter;
     synchronized (this) {
+      waiter =
+          new Waiter(
+              applicationId,
+              grantedBytes + BYPASS_FACTOR * byteCount,
+              requestCount++,
+              byteCount,
+              requestBytes + WAITER_HEAP_BYTES,
+              isNeeded,
+              new CompletableFuture<>());
       if (waitersByApplication.isEmpty() && fits(waiter)) {
         return CompletableFuture.completedFuture(new Reservation(applicationId, byteCount));
       }
@@ -75,7 +93,9 @@ final class MemoryBudget {
         return CompletableFuture.failedFuture(
             newUnavailableException(getWaiterCount() + " requests wait for memory"));
       }
-      waitersByApplication.computeIfAbsent(applicationId, key -> new ArrayDeque<>()).add(waiter);
+      waitersByApplication
+          .computeIfAbsent(applicationId, key -> new PriorityQueue<>(DEADLINE_ORDER))
+          .add(waiter);
       addQueuedHeapBytes(applicationId, waiter.heapBytes);
     }
     dispatcher.serveWaiters();
@@ -86,13 +106,14 @@ final class MemoryBudget {
   void removeAbandonedWaiters() {
     List<Waiter> abandoned = new ArrayList<>();
     synchronized (this) {
-      for (Deque<Waiter> waiters : waitersByApplication.values()) {
-        for (int count = waiters.size(); count > 0; count--) {
-          Waiter waiter = waiters.remove();
+      for (Queue<Waiter> waiters : waitersByApplication.values()) {
+        List<Waiter> candidates = List.copyOf(waiters);
+        waiters.clear();
+        for (Waiter waiter : candidates) {
           (waiter.isNeeded.getAsBoolean() ? waiters : abandoned).add(waiter);
         }
       }
-      waitersByApplication.values().removeIf(Deque::isEmpty);
+      waitersByApplication.values().removeIf(Queue::isEmpty);
       abandoned.forEach(waiter -> addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes));
     }
     abandoned.forEach(MemoryBudget::failAbandonedWaiter);
@@ -104,24 +125,27 @@ final class MemoryBudget {
   }
 
   synchronized int getWaiterCount() {
-    return waitersByApplication.values().stream().mapToInt(Deque::size).sum();
+    return waitersByApplication.values().stream().mapToInt(Queue::size).sum();
   }
 
   private @Nullable Runnable pollGrant() {
     if (waitersByApplication.isEmpty()) {
       return null;
     }
-    Deque<Waiter> waiters =
+    Queue<Waiter> waiters =
         Collections.min(
             waitersByApplication.values(),
-            Comparator.comparingLong(queue -> getReservedBytes(queue.element().applicationId)));
+            Comparator.comparing(
+                Queue::element,
+                Comparator.comparingLong((Waiter first) -> getReservedBytes(first.applicationId))
+                    .thenComparing(DEADLINE_ORDER)));
     if (!fits(waiters.element())) {
       return null;
     }
     Waiter waiter = waiters.remove();
-    waitersByApplication.remove(waiter.applicationId);
-    if (!waiters.isEmpty()) {
-      waitersByApplication.put(waiter.applicationId, waiters);
+    grantedBytes += waiter.byteCount;
+    if (waiters.isEmpty()) {
+      waitersByApplication.remove(waiter.applicationId);
     }
     addQueuedHeapBytes(waiter.applicationId, -waiter.heapBytes);
     Reservation reservation = new Reservation(waiter.applicationId, waiter.byteCount);

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryBudgetTest {
   private static final int MIB = 1 << 20;
@@ -51,12 +53,25 @@ class MemoryBudgetTest {
     IntStream.range(0, 100).forEach(this::request);
     CompletableFuture<Reservation> large = budget.reserve(500, 50L * MIB, 0, () -> true);
 
-    for (int index = 0; index < 50; index++) {
+    // Sixteen times its size passes it, and then 50 grants must end.
+    for (int index = 0; index < 16 * 50 + 50; index++) {
       assertThat(request(1000 + index)).isNotDone();
       releaseOldestGrant();
     }
 
     assertThat(large).isCompleted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void aSmallRequestPassesTheLargeOnesOfAnyApplication(long applicationId) {
+    Reservation whole = budget.reserve(3, 100L * MIB, 0, () -> true).join();
+    IntStream.range(0, 10).forEach(index -> budget.reserve(1, 100L * MIB, 0, () -> true));
+    CompletableFuture<Reservation> small = request(applicationId);
+
+    whole.release();
+
+    assertThat(small).isCompleted();
   }
 
   @Test

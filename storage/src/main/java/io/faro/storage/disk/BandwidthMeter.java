@@ -1,20 +1,28 @@
 package io.faro.storage.disk;
 
 /**
- * Estimates a disk's write bandwidth from the time in which it had a batch to write, syncs
+ * Estimates a disk's read or write bandwidth from the time in which it had such work, syncs
  * included. Not thread-safe.
  */
 public final class BandwidthMeter {
-  /** The estimate starts low, at 4 MiB/s, because an underestimate only flushes earlier. */
+  /**
+   * The estimate starts low, at 4 MiB/s, because an underestimate only flushes earlier and divides
+   * reads further.
+   */
   private double weightedBytes = 64 << 10;
 
   private double weightedSeconds = 1.0 / 64;
   private final long windowBytes;
+  private final long minSampleBytes;
   private int activeCount;
   private long intervalStartNanos;
 
-  /** Samples lose their weight over about {@code windowBytes} of writes. */
-  BandwidthMeter(long windowBytes) {
+  /**
+   * Samples lose their weight over about {@code windowBytes} of transfers. Those under {@code
+   * minSampleBytes} are ignored.
+   */
+  BandwidthMeter(long windowBytes, long minSampleBytes) {
+    this.minSampleBytes = minSampleBytes;
     this.windowBytes = windowBytes;
   }
 
@@ -25,8 +33,7 @@ public final class BandwidthMeter {
   }
 
   public void finish(long nowNanos, long byteCount) {
-    // The time of a small batch is that of its sync, which says little about bandwidth.
-    if (byteCount >= Math.min(256 << 10, windowBytes / 8)) {
+    if (byteCount >= minSampleBytes) {
       double decay = (double) windowBytes / (windowBytes + byteCount);
       weightedBytes = weightedBytes * decay + byteCount;
       weightedSeconds =

@@ -98,7 +98,9 @@ public final class Disk {
     this.files = files;
     this.directory = directory;
     this.mountPoint = directory;
-    this.bandwidth = new BandwidthMeter(4L * context.settings.runBytes());
+    // The time of a small batch is that of its sync, which says little about bandwidth.
+    long runBytes = context.settings.runBytes();
+    this.bandwidth = new BandwidthMeter(4 * runBytes, Math.min(256 << 10, runBytes / 2));
     this.io = new DiskIo(context.platform, files, directory, this::handleFailure);
   }
 
@@ -146,6 +148,16 @@ public final class Disk {
   /** Returns the space for reservations. */
   public long getAdmissibleBytes() {
     return isWritable() ? Math.max(0, space.freeBytes() - getReserveBytes(space)) : 0;
+  }
+
+  public void startWrite(WriteKind kind) {
+    activeWrites.add(kind);
+    io.readQueue.setGroupCommitActive(activeWrites.contains(WriteKind.SYNC));
+  }
+
+  public void finishWrite(WriteKind kind) {
+    activeWrites.remove(kind);
+    io.readQueue.setGroupCommitActive(activeWrites.contains(WriteKind.SYNC));
   }
 
   public void consumeSpace(long byteCount) {

@@ -90,7 +90,7 @@ public final class DiskIo {
     this.directory = directory;
     this.failureHandler = failureHandler;
     readers = platform.newBlockingExecutor("disk-read", READ_THREADS);
-    readQueue = new ReadQueue(platform, readers, READ_THREADS);
+    readQueue = new ReadQueue(platform::getNanoTime, readers, READ_THREADS);
     writers = platform.newBlockingExecutor("disk-write", WriteKind.getTotalConcurrency());
     maintenance = platform.newBlockingExecutor("disk-maintenance", 1);
   }

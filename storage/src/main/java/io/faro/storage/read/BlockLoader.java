@@ -46,10 +46,12 @@ public final class BlockLoader {
   /**
    * Returns the selected blocks that are readable and intact, and reports the others.
    *
+   * @param runCount the runs of the whole read, of which {@code selections} may be one step
    * @param verifyMemory verify blocks from the buffer too, although their push verified them, and
    *     bypass the read-ahead cache
    */
-  public ByteBuf load(List<Selection> selections, SegmentFiles files, boolean verifyMemory) {
+  public ByteBuf load(
+      List<Selection> selections, int runCount, SegmentFiles files, boolean verifyMemory) {
     List<ByteBuf> parts = new ArrayList<>();
     try {
       List<Selection> scattered = new ArrayList<>();
@@ -61,7 +63,7 @@ public final class BlockLoader {
         }
       }
       if (!scattered.isEmpty()) {
-        parts.add(loadScattered(scattered, files, verifyMemory));
+        parts.add(loadScattered(scattered, runCount, files, verifyMemory));
       }
       return concatenate(parts);
     } catch (RuntimeException | Error e) {
@@ -144,7 +146,7 @@ public final class BlockLoader {
   }
 
   private ByteBuf loadScattered(
-      List<Selection> selections, SegmentFiles files, boolean verifyMemory) {
+      List<Selection> selections, int runCount, SegmentFiles files, boolean verifyMemory) {
     int byteCount = selections.stream().mapToInt(Selection::getByteCount).sum();
     ByteBuf blocks = context.allocator.directBuffer(byteCount, byteCount);
     try {
@@ -153,7 +155,7 @@ public final class BlockLoader {
       for (Selection selection : selections) {
         try {
           position =
-              !verifyMemory && readAhead.isWorthwhile(selection, selections.size())
+              !verifyMemory && readAhead.isWorthwhile(selection, runCount)
                   ? loadWithReadAhead(selection, files, output, position)
                   : load(selection, files, verifyMemory, output, position);
         } catch (IOException e) {

@@ -12,6 +12,7 @@ import io.faro.storage.context.StorageFutures;
 import io.faro.storage.context.StoreContext;
 import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskIo;
+import io.faro.storage.disk.ReadQueue;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,14 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The pinned runs and the two steps of one read: search the indexes, then load blocks. In each
- * step, the disks work in parallel while the calling thread handles what is in the buffer or the
+ * The pinned runs and the two phases of one read: search the indexes, then load blocks. In each
+ * phase, the disks work in parallel while the calling thread handles what is in the buffer or the
  * index cache. What a failed or hung disk holds is omitted.
  */
 final class ReadOperation {
@@ -38,6 +38,14 @@ final class ReadOperation {
   }
 
   private record Search(List<Selection> selections, List<PinnedRun> uncachedRuns) {}
+
+  /** One task of a disk's {@link ReadQueue}. */
+  private record Step<R>(int runCount, long blockBytes, Function<SegmentFiles, R> work) {}
+
+  /** Divides the work on the items of one disk, or of the buffer, into steps. */
+  private interface Planner<I, R> {
+    List<Step<R>> planSteps(List<I> items, int stepBytes);
+  }
 
   private final StoreContext context;
   private final RunBuffer buffer;
@@ -115,7 +123,12 @@ final class ReadOperation {
               return runByDisk(
                       cached.uncachedRuns,
                       PinnedRun::getDisk,
-                      (part, files) -> searchRuns(part, files, limit, searcher),
+                      (part, stepBytes) ->
+                          List.of(
+                              new Step<Search>(
+                                  part.size(),
+                                  0,
+                                  files -> searchRuns(part, files, limit, searcher))),
                       abandoned -> {})
                   .thenApply(
                       parts -> {
@@ -133,9 +146,23 @@ final class ReadOperation {
     return runByDisk(
             loadedSelections,
             selection -> selection.source.getDisk(),
-            (part, files) -> loader.load(part, files, verifyMemory),
+            (part, stepBytes) -> planLoad(part, stepBytes, verifyMemory),
             ByteBuf::release)
         .thenApply(BlockLoader::concatenate);
+  }
+
+  private List<Step<ByteBuf>> planLoad(
+      List<Selection> selections, int stepBytes, boolean verifyMemory) {
+    List<Step<ByteBuf>> steps = new ArrayList<>();
+    for (List<Selection> part :
+        Selection.divide(selections, stepBytes, ReadQueue.ACCESS_COST_BYTES)) {
+      steps.add(
+          new Step<>(
+              part.size(),
+              part.stream().mapToLong(Selection::getByteCount).sum(),
+              files -> loader.load(part, selections.size(), files, verifyMemory)));
+    }
+    return steps;
   }
 
   private Search searchRuns(
@@ -161,11 +188,11 @@ final class ReadOperation {
     return new Search(selections, uncachedRuns);
   }
 
-  /** Applies {@code work} to the items of each disk. {@code discard} gets unused results. */
+  /** Runs the steps for the items of each disk. {@code discard} gets unused results. */
   private <I, R> CompletableFuture<List<R>> runByDisk(
       List<I> items,
       Function<I, @Nullable Disk> diskOf,
-      BiFunction<List<I>, SegmentFiles, R> work,
+      Planner<I, R> planner,
       Consumer<R> discard) {
     List<I> buffered = new ArrayList<>();
     Map<Disk, List<I>> stored = new LinkedHashMap<>();
@@ -177,12 +204,16 @@ final class ReadOperation {
     boolean continuation = usedDisk;
     usedDisk = continuation || !stored.isEmpty();
     stored.forEach(
-        (disk, part) ->
-            results.add(submitRead(disk, continuation, files -> work.apply(part, files), discard)));
+        (disk, part) -> {
+          for (Step<R> step : planner.planSteps(part, disk.io.readQueue.getStepBytes())) {
+            results.add(submitRead(disk, continuation, step, discard));
+          }
+        });
     if (!buffered.isEmpty()) {
-      results.add(
-          CompletableFuture.completedFuture(buffered)
-              .thenApply(part -> work.apply(part, new SegmentFiles(false))));
+      for (Step<R> step : planner.planSteps(buffered, Integer.MAX_VALUE)) {
+        results.add(
+            CompletableFuture.completedFuture(new SegmentFiles(false)).thenApply(step.work));
+      }
     }
     return StorageFutures.collectSuccesses(
         results,
@@ -198,16 +229,16 @@ final class ReadOperation {
   }
 
   private <R> CompletableFuture<R> submitRead(
-      Disk disk, boolean continuation, Function<SegmentFiles, R> work, Consumer<R> discard) {
+      Disk disk, boolean continuation, Step<R> step, Consumer<R> discard) {
     DiskIo.Task<R> task =
         disk.io.submit(
-            disk.io.readQueue.getExecutor(shuffle, continuation),
+            disk.io.readQueue.getExecutor(shuffle, step.runCount, step.blockBytes, continuation),
             () -> {
               if (control.isCancelled().getAsBoolean()) {
                 throw new CancellationException("the read was cancelled");
               }
               try (SegmentFiles files = new SegmentFiles(true)) {
-                return work.apply(files);
+                return step.work.apply(files);
               }
             });
     if (control.failOnStall()) {

@@ -79,6 +79,31 @@ public final class Selection {
     return parts;
   }
 
+  /**
+   * Divides {@code selections} into lists that each cost at most {@code maxBytes}, or have one
+   * block. A selection costs its blocks plus {@code overheadBytes}.
+   */
+  static List<List<Selection>> divide(List<Selection> selections, int maxBytes, int overheadBytes) {
+    List<List<Selection>> lists = new ArrayList<>();
+    int maxBlockBytes = maxBytes - overheadBytes;
+    long remainingBytes = 0;
+    for (Selection selection : selections) {
+      for (Selection part :
+          selection.getByteCount() <= maxBlockBytes
+              ? List.of(selection)
+              : selection.split(maxBlockBytes)) {
+        long costBytes = (long) part.getByteCount() + overheadBytes;
+        if (costBytes > remainingBytes) {
+          lists.add(new ArrayList<>());
+          remainingBytes = maxBytes;
+        }
+        lists.get(lists.size() - 1).add(part);
+        remainingBytes -= costBytes;
+      }
+    }
+    return lists;
+  }
+
   int getEntryIndex(int index) {
     return (int) (rows[index * ROW_LENGTH + ENTRY_AND_REQUEST] >>> Integer.SIZE);
   }

@@ -125,7 +125,7 @@ public final class BatchWriter {
     Batch batch =
         new Batch(kind, segment, segment.getLength(), (int) writeBytes & -ALIGNMENT, pins);
     segment.retain();
-    disk.activeWrites.add(kind);
+    disk.startWrite(kind);
     disk.writingBytes += byteCount;
     disk.lastBatchNumber = ++batchCount;
     disk.bandwidth.start(context.platform.getNanoTime());
@@ -166,7 +166,7 @@ public final class BatchWriter {
     Segment segment = batch.segment;
     Disk disk = segment.getDisk();
     long writtenBytes = written == null ? 0 : written.endOffset - batch.startOffset;
-    disk.activeWrites.remove(batch.kind);
+    disk.finishWrite(batch.kind);
     disk.writingBytes -= byteCount;
     disk.bandwidth.finish(context.platform.getNanoTime(), writtenBytes);
     if (written == null) {
