@@ -23,15 +23,22 @@ public final class Display {
 
   /** Returns {@code catching_up} for {@code COORDINATOR_STATE_CATCHING_UP}. */
   public static String formatEnum(EnumValueDescriptor constant) {
-    String prefix = constant.getType().getName().replaceAll("(?<=.)([A-Z])", "_$1") + "_";
-    return constant.getName().toLowerCase(Locale.ROOT).replace(prefix.toLowerCase(Locale.ROOT), "");
+    return formatEnum(constant.getType().getName(), constant.getName());
   }
 
-  /** As {@link #formatEnum(EnumValueDescriptor)}; {@code unknown} for a newer version's value. */
+  /**
+   * As {@link #formatEnum(EnumValueDescriptor)}; {@code unknown} for a newer version's value. It
+   * loads no descriptor, because that would stall a client's loop at the first drain.
+   */
   public static String formatEnum(ProtocolMessageEnum constant) {
     return constant.toString().equals("UNRECOGNIZED")
         ? "unknown"
-        : formatEnum(constant.getValueDescriptor());
+        : formatEnum(constant.getClass().getSimpleName(), constant.toString());
+  }
+
+  private static String formatEnum(String typeName, String constantName) {
+    String prefix = typeName.replaceAll("(?<=.)([A-Z])", "_$1") + "_";
+    return constantName.toLowerCase(Locale.ROOT).replace(prefix.toLowerCase(Locale.ROOT), "");
   }
 
   public static String formatBytes(long bytes) {
