@@ -138,6 +138,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
       mapReceived = true;
       state.setClusterMap(map);
     }
+    state.setSilentServerIds(response.getSilentServerIdsList());
     if (standbyReleaseDue) {
       standbyReleaseDue = false;
       state.cacheHandoff.releasePreviousPeers();

@@ -147,6 +147,13 @@ final class ServerComponents {
     cacheHandoff.setDraining(newState != State.RUNNING);
   }
 
+  /** Passes the coordinator's list of silent servers to every connection if it has changed. */
+  void setSilentServerIds(List<Integer> serverIds) {
+    if (handlers.phase.setSilentServerIds(serverIds)) {
+      rpcServer.broadcast(Methods.PHASE_CHANGED, handlers.phase.toNotice());
+    }
+  }
+
   /** Announces the phase to every connection if it has changed, and returns whether it has. */
   boolean updatePhase() {
     WriteRefusal refusal = computeWriteRefusal();

@@ -151,6 +151,7 @@ final class Leader {
         .setFlushAhead(
             upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
+        .addAllSilentServerIds(membership.getSilentServerIds())
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
         .build();
   }

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +45,7 @@ public final class Membership {
   private final StateWriter writer;
   private final ClusterState state;
   private final Map<Integer, ServerActivity> activitiesById = new LinkedHashMap<>();
+  private List<Integer> silentServerIds = List.of();
   private boolean broadcastDue;
   private boolean racksUpdated;
 
@@ -132,7 +134,7 @@ public final class Membership {
     mapEncoder.resetChanges();
   }
 
-  /** Declares silent servers dead, and announces urgent map changes. */
+  /** Declares silent servers dead, and announces newly silent servers and urgent map changes. */
   public void tick() {
     if (!racksUpdated) {
       // A leader of version 0.1.0 records the racks but does not publish them.
@@ -148,6 +150,7 @@ public final class Membership {
         }
       }
     }
+    updateSilentServers();
     if (broadcastDue) {
       broadcastDue = false;
       requestHeartbeats(List.copyOf(activitiesById.keySet()));
@@ -168,6 +171,14 @@ public final class Membership {
       }
     }
     return silentCount > 1 && silentCount * 2 > activeCount;
+  }
+
+  /**
+   * Returns the servers that were silent at the last tick. The other servers pass the list on, so
+   * that not every client has to wait for its own timeout. It starts no repair.
+   */
+  public List<Integer> getSilentServerIds() {
+    return silentServerIds;
   }
 
   /** Asks servers for a heartbeat, once the changes that its response reflects are committed. */
@@ -258,6 +269,18 @@ public final class Membership {
   private void updateRacks() {
     racksUpdated = true;
     Racks.listUpdates(state.getServers()).forEach(this::putServer);
+  }
+
+  private void updateSilentServers() {
+    List<Integer> serverIds =
+        state.getServers().stream().filter(this::isSilent).map(Membership::getId).sorted().toList();
+    broadcastDue |= !Set.copyOf(silentServerIds).containsAll(serverIds);
+    silentServerIds = serverIds;
+  }
+
+  private boolean isSilent(ServerRecord server) {
+    return server.getDead()
+        || (!server.getDrained() && getActivity(server).isHeartbeatOverdue(clock.getMillis()));
   }
 
   private boolean isOverdue(ServerRecord server) {

@@ -1,6 +1,7 @@
 package io.faro.coordinator.membership;
 
 import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.rpc.RpcConnection;
 import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from one incarnation of a server. It is not replicated. */
@@ -76,6 +77,13 @@ public final class ServerActivity {
   /** Returns whether the last heartbeat is recent and its connection is still open. */
   boolean isLive(long nowMillis) {
     return channel != null && channel.isOpen() && getSilenceMillis(nowMillis) <= LIVE_MILLIS;
+  }
+
+  /** Returns whether the next heartbeat is as late as the response of a silent peer. */
+  boolean isHeartbeatOverdue(long nowMillis) {
+    return hasHeartbeat()
+        && getSilenceMillis(nowMillis)
+            >= HEARTBEAT_INTERVAL_MILLIS + RpcConnection.SILENCE_TIMEOUT.toMillis();
   }
 
   double getPushBytesPerSecond() {

@@ -5,6 +5,7 @@ import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.RpcException;
+import java.util.List;
 
 /** The phase that request handlers see. Only the control loop changes it. */
 public final class PhaseState {
@@ -13,6 +14,7 @@ public final class PhaseState {
   private volatile State state =
       new State(ServerPhase.SERVER_PHASE_RECOVERING, WriteRefusal.WRITE_REFUSAL_NONE);
   private volatile long startMapVersion;
+  private volatile List<Integer> silentServerIds = List.of();
 
   public void setStartMapVersion(long version) {
     startMapVersion = version;
@@ -34,12 +36,20 @@ public final class PhaseState {
     return changed;
   }
 
+  /** Sets the servers that the coordinator reports as silent, and returns whether they changed. */
+  public boolean setSilentServerIds(List<Integer> serverIds) {
+    boolean changed = !silentServerIds.equals(serverIds);
+    silentServerIds = serverIds;
+    return changed;
+  }
+
   public PhaseNotice toNotice() {
     State current = state;
     return PhaseNotice.newBuilder()
         .setPhase(current.phase)
         .setWriteRefusal(current.refusal)
         .setStartMapVersion(startMapVersion)
+        .addAllSilentServerIds(silentServerIds)
         .build();
   }
 

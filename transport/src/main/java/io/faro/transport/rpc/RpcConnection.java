@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
 public final class RpcConnection {
   /**
    * A listener that sends nothing for this long during a request is dead, paused or cut off. A live
-   * one sends a keepalive at least every 500 ms. Each client detects silence by itself, so three
-   * successive stages of a job may each wait this long, and must stay within the 5 s guarantee.
+   * one sends a keepalive at least every 500 ms. A job may wait this long twice within the 5 s
+   * guarantee: until the coordinator reports the server, and for a request that was sent by then.
    */
   public static final Duration SILENCE_TIMEOUT = Duration.ofMillis(1500);
 

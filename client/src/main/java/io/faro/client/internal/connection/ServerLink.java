@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
  * <p>While a {@link ServerWatch} has the link, it probes a server that has been quiet for {@link
  * #PING_INTERVAL}: it connects if necessary, and asks for the phase. The transport closes a
  * connection that stays silent during a request. An unwatched link sends nothing.
+ *
+ * <p>Each server also relays which others the coordinator finds silent. Those count as down until
+ * they answer a probe, so the clients of a job do not wait for one timeout each.
  */
 public final class ServerLink {
   /** What this client knows of the server. The cluster map only gives the initial state. */
@@ -78,6 +81,7 @@ public final class ServerLink {
   private State state;
   private @Nullable RpcConnection connection;
   private EventLoop.@Nullable Timer pingTimer;
+  private Set<Integer> relayedSilentIds = Set.of();
   private boolean disksFull;
   private boolean credentialRefused;
   private boolean probing;
@@ -373,6 +377,18 @@ public final class ServerLink {
     }
   }
 
+  /**
+   * Marks the server as down, unless this client has better evidence: a recent response, or a
+   * pending call, whose connection has a timeout. A probe in progress continues.
+   */
+  void recordReportedSilence() {
+    if (!hasFailed()
+        && pendingCallCount == 0
+        && context.hasElapsed(lastResponseNanos, RpcConnection.SILENCE_TIMEOUT)) {
+      setState(State.DOWN, "its heartbeats have stopped");
+    }
+  }
+
   void addWatch(ServerWatch watch) {
     watches.add(watch);
     schedulePing();
@@ -461,6 +477,7 @@ public final class ServerLink {
       return;
     }
     connection = opened;
+    relayedSilentIds = Set.of();
     credentialRefused = false;
     opened
         .getCloseFuture()
@@ -523,6 +540,10 @@ public final class ServerLink {
                   : Display.formatEnum(refusal).replace('_', ' '));
       default -> setState(State.DOWN, Display.formatEnum(notice.getPhase()));
     }
+    notice.getSilentServerIdsList().stream()
+        .filter(serverId -> !relayedSilentIds.contains(serverId))
+        .forEach(table::recordReportedSilence);
+    relayedSilentIds = Set.copyOf(notice.getSilentServerIdsList());
   }
 
   /** An idle connection that ends says nothing about the server's present state. */

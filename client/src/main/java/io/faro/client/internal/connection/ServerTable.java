@@ -233,6 +233,14 @@ public final class ServerTable {
     lastFailureNanos = context.getNanos();
   }
 
+  /** Records that the coordinator gets no heartbeats from the server {@code serverId}. */
+  void recordReportedSilence(int serverId) {
+    Member member = clusterMap.findMember(serverId);
+    if (member != null) {
+      getLink(member).recordReportedSilence();
+    }
+  }
+
   void recordTimeout() {
     lastTimeoutNanos = context.getNanos();
   }
