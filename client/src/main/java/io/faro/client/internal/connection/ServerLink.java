@@ -1,6 +1,5 @@
 package io.faro.client.internal.connection;
 
-import com.google.protobuf.MessageLite;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.Display;
@@ -9,23 +8,13 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.WriteRefusal;
-import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
-import io.faro.transport.rpc.Reply;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,15 +56,10 @@ public final class ServerLink {
   private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
   private static final Duration SLOW_READ_PENALTY = Duration.ofSeconds(10);
 
-  /** Bounds the wait for a server that sends keepalives but never answers. */
-  private static final Duration MAX_QUEUE_TIME = Duration.ofHours(1);
-
-  /** Above the 20 s in which a disk that is not hung completes an operation. */
-  private static final Duration MIN_STALL_TIMEOUT = Duration.ofSeconds(25);
-
   private final ClientContext context;
   private final ServerTable table;
   private final RpcClient rpcClient;
+  private final ServerCalls calls;
   private final Set<ServerWatch> watches = new LinkedHashSet<>();
   private Member member;
   private State state;
@@ -91,19 +75,18 @@ public final class ServerLink {
   /** Rises when the link disconnects on purpose, which invalidates the probe in progress. */
   private int generation;
 
-  private int pendingCallCount;
   private long probeStartNanos;
 
   /** When a probe last ended or a drain was announced; 0 if the next probe is due at once. */
   private long evidenceNanos;
 
-  private long lastResponseNanos;
   private long slowReadNanos;
 
   ServerLink(ClientContext context, ServerTable table, RpcClient rpcClient, Member member) {
     this.context = context;
     this.table = table;
     this.rpcClient = rpcClient;
+    this.calls = new ServerCalls(context, () -> connection, () -> lastProblem);
     this.member = member;
     this.state = member.status() == Member.Status.ACTIVE ? State.CONNECTING : State.DOWN;
   }
@@ -114,6 +97,10 @@ public final class ServerLink {
 
   public Member getMember() {
     return member;
+  }
+
+  public ServerCalls getCalls() {
+    return calls;
   }
 
   /** Returns the open connection, if any. Its identity stands for the server's incarnation. */
@@ -152,7 +139,7 @@ public final class ServerLink {
   }
 
   public boolean isResponsive() {
-    return !context.hasElapsed(lastResponseNanos, RESPONSIVE_PERIOD);
+    return !context.hasElapsed(calls.getLastResponseNanos(), RESPONSIVE_PERIOD);
   }
 
   public boolean isSlowForReads() {
@@ -169,7 +156,7 @@ public final class ServerLink {
   }
 
   public long getLastResponseNanos() {
-    return lastResponseNanos;
+    return calls.getLastResponseNanos();
   }
 
   /** Returns whether a connection has been opening for less than {@code maxAge}. */
@@ -261,96 +248,6 @@ public final class ServerLink {
     slowReadNanos = context.getNanos();
   }
 
-  /** Calls a method that has no payload. */
-  public <Q extends MessageLite, R extends MessageLite> void call(
-      Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
-    call(method, request, Unpooled.EMPTY_BUFFER, ServerLink::discardPayload, onSuccess, onFailure);
-  }
-
-  /** Calls a method that has no payload, and that the server may queue. */
-  public <Q extends MessageLite, R extends MessageLite> void callWithoutTimeout(
-      Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
-    runOnReply(
-        startCall(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME)
-            .thenApply(ServerLink::discardPayload),
-        onSuccess,
-        onFailure);
-  }
-
-  /**
-   * Calls a method and takes ownership of {@code payload}. Exactly one of the callbacks runs, in a
-   * later task of the loop.
-   *
-   * @param decoder runs on the I/O thread, and takes ownership of the reply's payload
-   */
-  public <Q extends MessageLite, R extends MessageLite, T> void call(
-      Method<Q, R> method,
-      Q request,
-      ByteBuf payload,
-      Function<Reply<R>, T> decoder,
-      Consumer<T> onSuccess,
-      Consumer<RpcException> onFailure) {
-    runOnReply(
-        startCall(method, request, payload, context.settings().requestTimeout()).thenApply(decoder),
-        onSuccess,
-        onFailure);
-  }
-
-  /**
-   * Calls a method that the server may queue for as long as it shows progress, and returns the
-   * action that cancels the call. Unless that runs first, one of the callbacks runs in a later task
-   * of the loop.
-   *
-   * @param decoder runs on the I/O thread, and takes ownership of the reply's payload
-   * @param discard gets a decoded reply of a cancelled call
-   */
-  public <Q extends MessageLite, R extends MessageLite, T> Runnable callCancellably(
-      Method<Q, R> method,
-      Q request,
-      Function<Reply<R>, T> decoder,
-      Consumer<T> discard,
-      Consumer<T> onSuccess,
-      Consumer<RpcException> onFailure) {
-    Duration stallTimeout =
-        Collections.max(List.of(context.settings().requestTimeout(), MIN_STALL_TIMEOUT));
-    CompletableFuture<Reply<R>> reply =
-        connection == null
-            ? startCall(method, request, Unpooled.EMPTY_BUFFER, stallTimeout)
-            : connection.callQueued(method, request, stallTimeout);
-    AtomicBoolean cancelled = new AtomicBoolean();
-    runOnReply(
-        reply.thenApply(decoder),
-        result -> (cancelled.get() ? discard : onSuccess).accept(result),
-        failure -> {
-          if (!cancelled.get()) {
-            onFailure.accept(failure);
-          }
-        });
-    return () -> {
-      cancelled.set(true);
-      reply.cancel(false);
-    };
-  }
-
-  /** The decoder of a reply that has no payload. */
-  public static <R> R discardPayload(Reply<R> reply) {
-    reply.payload().release();
-    return reply.response();
-  }
-
-  /** Returns whether neither a retry nor another server can make the request succeed. */
-  public static boolean isPermanent(RpcException failure) {
-    return switch (failure.getCode()) {
-      case ERROR_CODE_APPLICATION_ENDED,
-          ERROR_CODE_QUOTA_EXCEEDED,
-          ERROR_CODE_PERMISSION_DENIED,
-          ERROR_CODE_INVALID_ARGUMENT,
-          ERROR_CODE_LOCAL_FAILURE ->
-          true;
-      default -> false;
-    };
-  }
-
   /** Returns the server's identity and its latest failure, for error messages. */
   public String describeProblem() {
     return this + ": " + lastProblem;
@@ -383,8 +280,8 @@ public final class ServerLink {
    */
   void recordReportedSilence() {
     if (!hasFailed()
-        && pendingCallCount == 0
-        && context.hasElapsed(lastResponseNanos, RpcConnection.SILENCE_TIMEOUT)) {
+        && !calls.hasPendingCall()
+        && context.hasElapsed(calls.getLastResponseNanos(), RpcConnection.SILENCE_TIMEOUT)) {
       setState(State.DOWN, "its heartbeats have stopped");
     }
   }
@@ -410,32 +307,6 @@ public final class ServerLink {
     setState(State.DOWN, "the connection was closed locally");
   }
 
-  private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> startCall(
-      Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
-    if (connection != null) {
-      return connection.call(method, request, payload, timeout);
-    }
-    payload.release();
-    return CompletableFuture.failedFuture(
-        new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, lastProblem));
-  }
-
-  private <T> void runOnReply(
-      CompletableFuture<T> reply, Consumer<T> onSuccess, Consumer<RpcException> onFailure) {
-    pendingCallCount++;
-    context.runOnCompletion(
-        reply,
-        (result, failure) -> {
-          pendingCallCount--;
-          if (failure == null) {
-            lastResponseNanos = context.getNanos();
-            onSuccess.accept(result);
-          } else {
-            onFailure.accept(RpcException.from(failure));
-          }
-        });
-  }
-
   private void schedulePing() {
     if (pingTimer == null && !watches.isEmpty() && !closed) {
       long quietNanos = context.getNanos() - getLastEvidenceNanos();
@@ -455,7 +326,7 @@ public final class ServerLink {
 
   /** Any response shows that a server is still up, but only a probe that it is up again. */
   private long getLastEvidenceNanos() {
-    return state == State.UP ? lastResponseNanos : evidenceNanos;
+    return state == State.UP ? calls.getLastResponseNanos() : evidenceNanos;
   }
 
   private void closeConnection() {
@@ -487,7 +358,7 @@ public final class ServerLink {
 
   private void requestPhase() {
     int probeGeneration = generation;
-    callWithoutTimeout(
+    calls.callWithoutTimeout(
         Methods.GET_PHASE,
         Empty.getDefaultInstance(),
         notice -> {
@@ -551,7 +422,7 @@ public final class ServerLink {
     if (closedConnection == connection) {
       connection = null;
       evidenceNanos = 0;
-      boolean idle = state == State.UP && pendingCallCount == 0 && watches.isEmpty();
+      boolean idle = state == State.UP && !calls.hasPendingCall() && watches.isEmpty();
       setState(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));
     }
   }

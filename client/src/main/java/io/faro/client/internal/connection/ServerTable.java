@@ -195,6 +195,7 @@ public final class ServerTable {
         links.isEmpty() ? WaitTimes.getDefaultInstance() : waitRecorder.takeUnreported();
     if (!waitTimes.equals(WaitTimes.getDefaultInstance())) {
       selectRandom(links)
+          .getCalls()
           .call(
               Methods.REPORT_WAITS,
               WaitReport.newBuilder()
@@ -275,17 +276,19 @@ public final class ServerTable {
   }
 
   private void requestClusterMap(ServerLink link, Runnable onDone) {
-    link.call(
-        Methods.GET_CLUSTER_MAP,
-        ClusterMapRequest.newBuilder().setKnownVersion(clusterMap.getVersion()).build(),
-        Unpooled.EMPTY_BUFFER,
-        reply ->
-            ProtoConversions.decodeClusterMap(ServerLink.discardPayload(reply).getMemberList()),
-        newMap -> {
-          updateClusterMap(newMap);
-          onDone.run();
-        },
-        failure -> onDone.run());
+    link.getCalls()
+        .call(
+            Methods.GET_CLUSTER_MAP,
+            ClusterMapRequest.newBuilder().setKnownVersion(clusterMap.getVersion()).build(),
+            Unpooled.EMPTY_BUFFER,
+            reply ->
+                ProtoConversions.decodeClusterMap(
+                    ServerCalls.discardPayload(reply).getMemberList()),
+            newMap -> {
+              updateClusterMap(newMap);
+              onDone.run();
+            },
+            failure -> onDone.run());
   }
 
   private List<ServerLink> listReadableLinks() {

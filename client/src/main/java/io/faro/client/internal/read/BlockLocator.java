@@ -4,6 +4,7 @@ import io.faro.client.FaroException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.HedgePolicy;
+import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Durability;
@@ -124,7 +125,7 @@ final class BlockLocator implements LocateCall.Listener {
     lastProblem = link + ": " + failure.getMessage();
     listener.onSlowServer(link.getServerId());
     history.recordFailure(link.getServerId());
-    if (ServerLink.isPermanent(failure)) {
+    if (ServerCalls.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));
     } else {
       markDelayed();

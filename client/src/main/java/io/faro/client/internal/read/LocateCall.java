@@ -131,16 +131,17 @@ final class LocateCall {
   private void sendRequest(int index, LocateRequest request) {
     reserveInlineBytes(request.getMaxInlineBytes());
     cancelActions[index] =
-        link.callCancellably(
-            Methods.LOCATE,
-            request,
-            reply -> decodePage(request, reply),
-            page -> page.blocks.release(),
-            page -> onPage(index, request, page),
-            failure -> {
-              cancel();
-              listener.onFailure(this, failure);
-            });
+        link.getCalls()
+            .callCancellably(
+                Methods.LOCATE,
+                request,
+                reply -> decodePage(request, reply),
+                page -> page.blocks.release(),
+                page -> onPage(index, request, page),
+                failure -> {
+                  cancel();
+                  listener.onFailure(this, failure);
+                });
   }
 
   private void onPage(int index, LocateRequest request, Page page) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.faro.client.ReadRequest;
+import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
@@ -96,15 +97,16 @@ final class RangeFetch {
             LOG.warn("Cannot report the corrupt block to {}: {}", link, failure.getMessage());
     findEntries(
         entries ->
-            link.call(
-                Methods.REPORT_CORRUPTION,
-                CorruptionReport.newBuilder()
-                    .setApplicationId(shuffle.applicationId())
-                    .setShuffleId(shuffle.shuffleId())
-                    .setBlockIndex(entries)
-                    .build(),
-                response -> {},
-                onFailure),
+            link.getCalls()
+                .call(
+                    Methods.REPORT_CORRUPTION,
+                    CorruptionReport.newBuilder()
+                        .setApplicationId(shuffle.applicationId())
+                        .setShuffleId(shuffle.shuffleId())
+                        .setBlockIndex(entries)
+                        .build(),
+                    response -> {},
+                    onFailure),
         onFailure);
   }
 
@@ -115,13 +117,14 @@ final class RangeFetch {
       Consumer<ReceivedBlocks> onSuccess,
       Consumer<RpcException> onFailure) {
     cancelAction =
-        link.callCancellably(
-            method,
-            request,
-            reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
-            ReceivedBlocks::release,
-            onSuccess,
-            onFailure);
+        link.getCalls()
+            .callCancellably(
+                method,
+                request,
+                reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
+                ReceivedBlocks::release,
+                onSuccess,
+                onFailure);
   }
 
   private FetchRequest newFetchRequest(ByteString entries) {
@@ -148,20 +151,22 @@ final class RangeFetch {
       Consumer<ByteString> onSuccess,
       Consumer<RpcException> onFailure) {
     cancelAction =
-        link.callCancellably(
-            Methods.LOCATE,
-            request,
-            reply -> LocateCall.checkResponse(request, ServerLink.discardPayload(reply)),
-            page -> {},
-            page -> {
-              filter.addEntries(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
-              if (filter.isComplete() || page.getNextCursor() == 0) {
-                onSuccess.accept(UnsafeByteOperations.unsafeWrap(filter.getEntries().encode()));
-              } else {
-                LocateRequest next = request.toBuilder().setCursor(page.getNextCursor()).build();
-                requestEntries(next, filter, onSuccess, onFailure);
-              }
-            },
-            onFailure);
+        link.getCalls()
+            .callCancellably(
+                Methods.LOCATE,
+                request,
+                reply -> LocateCall.checkResponse(request, ServerCalls.discardPayload(reply)),
+                page -> {},
+                page -> {
+                  filter.addEntries(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+                  if (filter.isComplete() || page.getNextCursor() == 0) {
+                    onSuccess.accept(UnsafeByteOperations.unsafeWrap(filter.getEntries().encode()));
+                  } else {
+                    LocateRequest next =
+                        request.toBuilder().setCursor(page.getNextCursor()).build();
+                    requestEntries(next, filter, onSuccess, onFailure);
+                  }
+                },
+                onFailure);
   }
 }

@@ -3,6 +3,7 @@ package io.faro.client.internal.write;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.client.internal.connection.LateServers;
+import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.write.PushSender.Push;
 import io.faro.core.Limits;
@@ -222,38 +223,40 @@ final class PushQueue {
             queuedCopies.first().slice.getByteCount(),
             (int) Math.min(queuedBytes, sender.getMaxSliceBytes()));
     creditRequestNanos = context.getNanos();
-    link.callWithoutTimeout(
-        Methods.ACQUIRE_CREDIT,
-        CreditRequest.newBuilder()
-            .setApplicationId(sender.getServers().getApplicationId())
-            .setByteCount(byteCount)
-            .setRedirected(redirected)
-            .build(),
-        credit -> {
-          creditRequestNanos = 0;
-          setGrant(0, true);
-          if (credit.getCreditId() != 0 && link.getConnection() == connection) {
-            useCredit(credit.getCreditId(), byteCount);
-          }
-          sender.scheduleSend(this);
-        },
-        failure -> {
-          creditRequestNanos = 0;
-          List<Copy> copies = List.copyOf(queuedCopies);
-          copies.forEach(this::remove);
-          failCopies(connection, copies, failure);
-        });
+    link.getCalls()
+        .callWithoutTimeout(
+            Methods.ACQUIRE_CREDIT,
+            CreditRequest.newBuilder()
+                .setApplicationId(sender.getServers().getApplicationId())
+                .setByteCount(byteCount)
+                .setRedirected(redirected)
+                .build(),
+            credit -> {
+              creditRequestNanos = 0;
+              setGrant(0, true);
+              if (credit.getCreditId() != 0 && link.getConnection() == connection) {
+                useCredit(credit.getCreditId(), byteCount);
+              }
+              sender.scheduleSend(this);
+            },
+            failure -> {
+              creditRequestNanos = 0;
+              List<Copy> copies = List.copyOf(queuedCopies);
+              copies.forEach(this::remove);
+              failCopies(connection, copies, failure);
+            });
   }
 
   /** A push without slices returns a credit whose copies have moved. If that fails, it expires. */
   private void useCredit(long creditId, int byteCount) {
     List<Copy> batch = link.isWritable() ? takeBatch(byteCount) : List.of();
     if (batch.isEmpty()) {
-      link.call(
-          Methods.PUSH,
-          newRequest(creditId).build(),
-          response -> setGrant(0, response.getCongested()),
-          failure -> {});
+      link.getCalls()
+          .call(
+              Methods.PUSH,
+              newRequest(creditId).build(),
+              response -> setGrant(0, response.getCongested()),
+              failure -> {});
     } else {
       sendPush(batch, creditId);
     }
@@ -279,24 +282,25 @@ final class PushQueue {
     Push push = sender.startPush(payload.readableBytes(), request.getSync());
     pushes.add(push);
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, push.byteCount);
-    link.call(
-        Methods.PUSH,
-        request.build(),
-        payload,
-        ServerLink::discardPayload,
-        response -> {
-          finishPush(push, true);
-          onAcknowledged(batch, response);
-        },
-        failure -> {
-          finishPush(push, false);
-          if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
-            setGrant(0, true);
-            batch.forEach(copy -> copy.slice.onRefused(copy));
-          } else {
-            failCopies(connection, batch, failure);
-          }
-        });
+    link.getCalls()
+        .call(
+            Methods.PUSH,
+            request.build(),
+            payload,
+            ServerCalls::discardPayload,
+            response -> {
+              finishPush(push, true);
+              onAcknowledged(batch, response);
+            },
+            failure -> {
+              finishPush(push, false);
+              if (failure.getCode() == ErrorCode.ERROR_CODE_NO_CREDIT) {
+                setGrant(0, true);
+                batch.forEach(copy -> copy.slice.onRefused(copy));
+              } else {
+                failCopies(connection, batch, failure);
+              }
+            });
   }
 
   private void finishPush(Push push, boolean acknowledged) {
@@ -333,7 +337,7 @@ final class PushQueue {
       @Nullable RpcConnection connection, List<Copy> copies, RpcException failure) {
     if (failure.getCode() == ErrorCode.ERROR_CODE_SPLIT) {
       link.recordSplit(connection, failure);
-    } else if (connection == link.getConnection() && !ServerLink.isPermanent(failure)) {
+    } else if (connection == link.getConnection() && !ServerCalls.isPermanent(failure)) {
       failureNanos = context.getNanos();
       lastFailure = String.valueOf(failure.getMessage());
       rememberDelay(Delay.OVERDUE);

@@ -4,6 +4,7 @@ import io.faro.client.Replication;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerWatch;
 import io.faro.client.internal.write.Copy.State;
@@ -157,7 +158,7 @@ final class Slice {
       return;
     }
     copies.remove(copy);
-    if (ServerLink.isPermanent(failure)
+    if (ServerCalls.isPermanent(failure)
         || (failure.getCode() == ErrorCode.ERROR_CODE_CORRUPT_BLOCK
             && ++corruptPushCount >= MAX_CORRUPT_PUSHES)) {
       failAttempt(WriteFailure.ofRefusal(copy.link, failure));
