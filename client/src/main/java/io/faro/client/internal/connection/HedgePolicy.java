@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * the load. If one is, they win and cost nothing, because the original is cancelled.
  */
 public final class HedgePolicy {
-  private static final Duration DEFAULT_MIN_DELAY = Duration.ofMillis(500);
+  public static final Duration DEFAULT_MIN_DELAY = Duration.ofMillis(500);
+
   private static final int MEDIAN_FACTOR = 3;
   private static final int SAMPLE_COUNT = 63;
   private static final int BYTES_PER_BUDGET_BYTE = 32;

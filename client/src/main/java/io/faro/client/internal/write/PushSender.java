@@ -5,6 +5,7 @@ import io.faro.client.internal.connection.HedgePolicy;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.block.BlockFormat;
+import io.faro.transport.rpc.RpcConnection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -22,7 +23,8 @@ final class PushSender {
   private static final int SYNC_LATENCY_DIVISOR = 4;
 
   /** At least 1.5 s, as for a silent server, which leaves time to meet the redirect's 5 s. */
-  private static final int OVERDUE_FACTOR = 3;
+  private static final long OVERDUE_FACTOR =
+      RpcConnection.SILENCE_TIMEOUT.dividedBy(HedgePolicy.DEFAULT_MIN_DELAY);
 
   /** While many servers are late, a hedge waits 3 s, because it would mostly add to the load. */
   private static final int COMMON_DELAY_FACTOR = 6;
@@ -116,7 +118,7 @@ final class PushSender {
   /** Records the server of the sent {@code copy} if it is late, and not waiting for a peer. */
   void checkLateness(Copy copy) {
     if (!copy.sentForForwarding
-        && computeAgeNanos(copy.sendNanos, copy.sync) >= 2 * SendLimit.TARGET_LATENCY.toNanos()) {
+        && !hedgePolicy.isFast(computeAgeNanos(copy.sendNanos, copy.sync))) {
       context.lateServers().recordLatePush(copy.link, context.getNanos());
     }
   }
