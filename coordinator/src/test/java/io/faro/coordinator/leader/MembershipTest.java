@@ -61,6 +61,22 @@ class MembershipTest {
   }
 
   @Test
+  void otherServersAreToldOfASilentServerUntilItReturns() {
+    FakeServer observer = cluster.servers.get(0);
+    server.silent = true;
+    cluster.runSeconds(1);
+    assertThat(observer.lastResponse.getSilentServerIdsList()).isEmpty();
+    cluster.runSeconds(2);
+    assertThat(observer.lastResponse.getSilentServerIdsList()).containsExactly(server.serverId);
+    cluster.runSeconds(20);
+    assertThat(observer.lastResponse.getSilentServerIdsList()).containsExactly(server.serverId);
+
+    server.silent = false;
+    cluster.runSeconds(3);
+    assertThat(observer.lastResponse.getSilentServerIdsList()).isEmpty();
+  }
+
+  @Test
   void serverWithEmptyDirectoriesIsRefusedUntilItsDisksAreMounted() {
     int serverId = server.serverId;
     server.crash();
