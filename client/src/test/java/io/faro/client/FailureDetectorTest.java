@@ -2,6 +2,7 @@ package io.faro.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerLink.State;
@@ -17,13 +18,15 @@ import org.junit.jupiter.api.Test;
 /** The states of server 1's link, as a watch sees them. */
 class FailureDetectorTest extends ClientTestBase {
   private final List<State> states = new ArrayList<>(List.of(State.CONNECTING));
+  private ClientContext context;
+  private CandidateList candidates;
   private ServerLink link;
   private ServerWatch watch;
 
   @BeforeEach
   void watchServer() {
-    startCluster(2);
-    ClientContext context =
+    startCluster(5);
+    context =
         ClientContext.create(
             clientProcess,
             clientHost,
@@ -33,7 +36,8 @@ class FailureDetectorTest extends ClientTestBase {
     ServerTable table =
         new ServerTable(context, keyRing.issue(Principal.ofApplication(APPLICATION_ID)));
     table.updateClusterMap(handle);
-    link = table.getCandidates(handle.getPlacement(0)).getLink(0);
+    candidates = table.getCandidates(handle.getPlacement(0));
+    link = candidates.getLink(0);
     watch = new ServerWatch(context, this::recordState);
     watch.add(link);
     scheduler.runFor(SECOND);
@@ -72,6 +76,50 @@ class FailureDetectorTest extends ClientTestBase {
     scheduler.runFor(Duration.ofSeconds(10));
 
     assertThat(link.getLastResponseNanos()).isEqualTo(responseNanos);
+  }
+
+  @Test
+  void reportedServerIsDownUntilItAnswers() {
+    reportSilentServers(2);
+    assertThat(candidates.getLink(1).getState()).isEqualTo(State.DOWN);
+
+    watch.add(candidates.getLink(1));
+    scheduler.runFor(Duration.ofMillis(50));
+    assertThat(candidates.getLink(1).getState()).isEqualTo(State.UP);
+  }
+
+  @Test
+  void ignoresTheReportOfAServerThatHasJustAnswered() {
+    reportSilentServers(1);
+
+    assertThat(states).containsExactly(State.CONNECTING, State.UP);
+  }
+
+  @Test
+  void ignoresAReportWhileManyOtherServersAreLate() {
+    recordLatePushesAtAllServers();
+    reportSilentServers(2);
+
+    assertThat(candidates.getLink(1).getState()).isEqualTo(State.CONNECTING);
+  }
+
+  @Test
+  void acceptsAReportThatNamesTheLateServers() {
+    recordLatePushesAtAllServers();
+    reportSilentServers(2, 3, 4);
+
+    assertThat(candidates.getLink(1).getState()).isEqualTo(State.DOWN);
+  }
+
+  private void recordLatePushesAtAllServers() {
+    for (int index = 0; index < candidates.size(); index++) {
+      context.lateServers().recordLatePush(candidates.getLink(index), context.getNanos());
+    }
+  }
+
+  private void reportSilentServers(Integer... serverIds) {
+    getServer(1).reportSilentServers(serverIds);
+    scheduler.runFor(Duration.ofMillis(50));
   }
 
   private void recordState() {

@@ -159,6 +159,12 @@ final class ScriptedServer {
     rpcServer.broadcast(Methods.PHASE_CHANGED, newPhaseNotice());
   }
 
+  void reportSilentServers(Integer... serverIds) {
+    rpcServer.broadcast(
+        Methods.PHASE_CHANGED,
+        newPhaseNotice().toBuilder().addAllSilentServerIds(List.of(serverIds)).build());
+  }
+
   void fillDisks() {
     writeRefusal = WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
     drain();

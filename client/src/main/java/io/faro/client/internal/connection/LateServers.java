@@ -1,9 +1,11 @@
 package io.faro.client.internal.connection;
 
 import io.faro.core.Address;
+import io.faro.core.placement.Member;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -26,10 +28,19 @@ public final class LateServers {
 
   /** Returns whether more servers are late than both copies of a slice, or a wave, explain. */
   public boolean isCommon(int serverCount, long nowNanos) {
+    return isCommonBeyond(List.of(), serverCount, nowNanos);
+  }
+
+  /** As {@link #isCommon}, but does not count the {@code excluded} servers. */
+  boolean isCommonBeyond(List<Member> excluded, int serverCount, long nowNanos) {
     Iterator<Long> lateNanos = lateNanosByAddress.values().iterator();
     while (lateNanos.hasNext() && nowNanos - lateNanos.next() >= MEMORY.toNanos()) {
       lateNanos.remove();
     }
-    return lateNanosByAddress.size() > Math.max(2, serverCount / FLEET_DIVISOR);
+    int lateCount = lateNanosByAddress.size();
+    for (Member member : excluded) {
+      lateCount -= lateNanosByAddress.containsKey(member.address()) ? 1 : 0;
+    }
+    return lateCount > Math.max(2, serverCount / FLEET_DIVISOR);
   }
 }

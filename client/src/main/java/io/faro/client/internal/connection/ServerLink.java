@@ -411,9 +411,9 @@ public final class ServerLink {
                   : Display.formatEnum(refusal).replace('_', ' '));
       default -> setState(State.DOWN, Display.formatEnum(notice.getPhase()));
     }
-    notice.getSilentServerIdsList().stream()
-        .filter(serverId -> !relayedSilentIds.contains(serverId))
-        .forEach(table::recordReportedSilence);
+    if (!relayedSilentIds.containsAll(notice.getSilentServerIdsList())) {
+      table.recordReportedSilence(notice.getSilentServerIdsList(), relayedSilentIds);
+    }
     relayedSilentIds = Set.copyOf(notice.getSilentServerIdsList());
   }
 

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -234,11 +235,19 @@ public final class ServerTable {
     lastFailureNanos = context.getNanos();
   }
 
-  /** Records that the coordinator gets no heartbeats from the server {@code serverId}. */
-  void recordReportedSilence(int serverId) {
-    Member member = clusterMap.findMember(serverId);
-    if (member != null) {
-      getLink(member).recordReportedSilence();
+  /**
+   * Records that the coordinator gets no heartbeats from {@code serverIds}, of which {@code
+   * knownIds} were reported before. If many other servers are late too, the fleet or this client is
+   * short of CPU, and late heartbeats prove nothing.
+   */
+  void recordReportedSilence(List<Integer> serverIds, Set<Integer> knownIds) {
+    List<Member> members =
+        serverIds.stream().map(clusterMap::findMember).filter(Objects::nonNull).toList();
+    int serverCount = clusterMap.getMembers().size();
+    if (!context.lateServers().isCommonBeyond(members, serverCount, context.getNanos())) {
+      members.stream()
+          .filter(member -> !knownIds.contains(member.serverId()))
+          .forEach(member -> getLink(member).recordReportedSilence());
     }
   }
 
