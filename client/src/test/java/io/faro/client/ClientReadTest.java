@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.Member;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.LocateResponse;
 import java.nio.ByteBuffer;
@@ -13,6 +15,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -302,6 +305,34 @@ class ClientReadTest extends ClientTestBase {
     getServer(9).blocks.addAll(getServer(1).blocks);
 
     assertComplete(read, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void findsARepairedCopyBehindManyCandidatesOfTheFailedRack() {
+    startCluster(19);
+    int targetId =
+        CandidateOrder.compute(APPLICATION_ID, handle.getPlacement(0), clusterMap)
+            .get(18)
+            .serverId();
+    Set<Integer> survivorIds = Set.of(2, targetId);
+    publishClusterMap(
+        server ->
+            new Member(
+                server.serverId,
+                server.getAddress(),
+                server.serverId,
+                survivorIds.contains(server.serverId) ? 2 : 1,
+                Member.Status.ACTIVE,
+                0));
+    createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 3)));
+    commitAttempt(0, 500);
+    getServer(targetId).blocks.addAll(getServer(2).blocks);
+    getServer(2).blocks.clear();
+    servers.stream()
+        .filter(server -> !survivorIds.contains(server.serverId))
+        .forEach(ScriptedServer::stop);
+
+    assertComplete(startRead(client), Duration.ofSeconds(2));
   }
 
   @Test

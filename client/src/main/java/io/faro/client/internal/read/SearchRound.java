@@ -89,6 +89,7 @@ final class SearchRound {
     int hintedDepth = Math.min(target.getHintedDepth(), candidates.size());
     List<DiskCandidate> diskCandidates = new ArrayList<>();
     boolean holderConnecting = false;
+    ServerLink downHolder = null;
     for (int index = 0; index < hintedDepth; index++) {
       boolean isHolder = index < target.holderCount;
       if (!isHolder && !diskCandidates.isEmpty()) {
@@ -113,6 +114,9 @@ final class SearchRound {
         boolean needed = recordUnavailable(target, link);
         holderUnavailable |= needed;
         holderDown |= needed && !link.isReadable();
+        if (downHolder == null && isHolder && needed && !link.isReadable()) {
+          downHolder = link;
+        }
       }
     }
     if (holderConnecting) {
@@ -125,16 +129,30 @@ final class SearchRound {
       // The level 0 list of the same streams covers the rest of the cluster.
       int depth =
           target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, REPAIR_DEPTH);
-      addUnhintedCandidates(target, candidates, hintedDepth, depth);
+      addUnhintedCandidates(target, candidates, hintedDepth, depth, downHolder);
     }
   }
 
+  /**
+   * The repair of {@code downHolder} has skipped the candidates of its own rack, so its partners,
+   * the independent candidates, are counted separately.
+   */
   private void addUnhintedCandidates(
-      SearchTarget target, CandidateList candidates, int startIndex, int depth) {
+      SearchTarget target,
+      CandidateList candidates,
+      int startIndex,
+      int depth,
+      @Nullable ServerLink downHolder) {
+    int partnerDepth = downHolder == null ? 0 : Math.min(depth, REPAIR_DEPTH);
     int liveCount = 0;
-    for (int index = startIndex; index < candidates.size() && liveCount < depth; index++) {
+    int partnerCount = 0;
+    for (int index = startIndex;
+        index < candidates.size() && (liveCount < depth || partnerCount < partnerDepth);
+        index++) {
       ServerLink link = candidates.getLink(index);
-      if (history.shouldQuery(target, link, liveCount < REPAIR_DEPTH)) {
+      boolean isPartner = downHolder != null && link.isIndependentOf(downHolder);
+      int rank = isPartner ? partnerCount : liveCount;
+      if (rank < depth && history.shouldQuery(target, link, rank < REPAIR_DEPTH)) {
         if (isAvailable(link)) {
           addQuery(link, target, false, false);
         } else if (link.isConnecting(ServerLink.CONNECT_WAIT)) {
@@ -143,7 +161,10 @@ final class SearchRound {
           recordUnavailable(target, link);
         }
       }
-      liveCount += link.isReportedDead() ? 0 : 1;
+      if (!link.isReportedDead()) {
+        liveCount++;
+        partnerCount += isPartner ? 1 : 0;
+      }
     }
   }
 
