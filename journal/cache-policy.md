@@ -37,7 +37,7 @@ cache admitted little until its oldest runs were read.
 | Cache handoff | `CacheHandoff`, `StandbyLoader` | The peers of a server of the next wave load a quarter of its buffer while their disks are idle, and the rest from its drain on. |
 | Fair read queue | `ReadQueue` | The shuffle with the fewest running disk reads goes next. |
 | Wave pacing | `DiskPacer` | A wave waits up to 20 s for its handoff, and up to 60 s while restarts cause more reads than busy disks can spare. |
-| Avoidance | `FleetLoad` | The next quarter of the fleet gets no new groups, as in 0.1.0. Once unread blocks fill half of the buffers, only the next wave is avoided. |
+| Avoidance | `FleetLoad` | The next quarter of the fleet gets no new groups, as in 0.1.0. Once dirty and unread blocks fill half of the buffers, only the next wave and [overloaded servers](#overloaded-servers) are avoided. |
 | Flush-ahead | `UpcomingServers` | As in 0.1.0: [wave-duration.md](wave-duration.md) |
 | Surviving buffer | `BufferHandoff` | [buffer-handoff.md](buffer-handoff.md) |
 | Hedging rule | `HedgePolicy` | [read-hedging.md](read-hedging.md) |
@@ -53,8 +53,8 @@ cache admitted little until its oldest runs were read.
 
 With seed 1 on an earlier commit, the added p99 was 0.27 s with host reboots of 90 s, and 0.66 s at 2.0 MB/s per server. 2.4 MB/s overloaded the disks.
 
-Later commits are worse above the peak load, and in the maximum. [performance.md](../docs/performance.md#upgrade) has their runs: `521afea` with reboots and at
-2.0 MB/s, and `87e68cc` at 1.45 and 1.75 MB/s. At 2.0 MB/s with seed 1, on the same 16 shared cores:
+Later commits were worse above the peak load, and in the maximum. Three runs at a time shared 16 cores. `87e68cc` added 0.48, 0.57 and 0.48 s at the peak
+(maxima 15, 11 and 9 s), and 0.55 and 0.87 s at 1.75 MB/s. `521afea` added 8.7, 9.5 and 7.9 s at 2.0 MB/s. At 2.0 MB/s with seed 1, on the same 16 shared cores:
 
 | Commit | Added p99, s | Maximum, s | Noise, s | Backlog growth, s/min | Hits | Upgrade, s |
 |---|---|---|---|---|---|---|
@@ -62,10 +62,58 @@ Later commits are worse above the peak load, and in the maximum. [performance.md
 | `521afea` | 8.7 | 78 | 0.62 | 0.08 | 57% | 599 |
 
 On `521afea`, the upgrade raised the disk reads from 0.58 to 0.87 MB/s, the writes fell to 3.74 MB/s against 4.15 pushed, and buffers reached 92% dirty. The commits between
-were not bisected. The first suspect is `5eae5c0`, with which each wave waits for standby loads even on saturated disks.
+were not bisected. [Overloaded servers](#overloaded-servers) has the later analysis.
 
 Three runs with a read delay of 300 s are invalid: they filled the test machines' 24 GB of disk, and 278 to 396 jobs failed with `OutOfSpaceException`. Their added
 p99 was 2.3, 2.8 and 5.7 s. With enough space, seed 1 had 1.0 s on `87e68cc`. Four reboot runs that saturated 16 shared cores were stopped without a result. Runs of 0.1.0 with reboots and with 300 s did not finish in time.
+
+## Overloaded servers
+
+Each run in this section had a virtual machine of 8 cores to itself. Variants ran side by side, not alternately, and the machines' speeds
+differed: the median idle CPU was 20 to 51%. Branch `cache-ablation-2` has the switches, and a log of each server's load.
+
+**The 8 to 9 s at 2.0 MB/s did not reproduce.** Unchanged, `2ef1a41` added 1.1 and 1.3 s. The log showed two defects all the same:
+
+- **Large shuffles ignored the load.** Since `02bfa70`, a wide shuffle gives every server that is not reported as full an equal share. Before any
+  restart, a third of the servers stayed at 100 to 200 MiB dirty for minutes, while others had idle disks. At the peak load, the dirty and retained
+  bytes of the servers ranged from 175 to 255 MiB, and the full ones evicted parts of the largest job. That job had the twelve longest delays.
+- **A backlog could turn avoidance up.** Only flushed blocks counted towards "half of the buffers". A backlog displaces them, so at about 115 MiB
+  dirty the coordinator would have avoided a quarter of the fleet again, on saturated disks. These runs reached a mean of 108 MiB. That this caused the
+  earlier collapse is an inference.
+
+`6c23ddd` counts dirty bytes too, and reports a server as full if its dirty bytes are 1/8 of the buffer above the mean, or its dirty and retained bytes 1/16.
+
+| Load, MB/s | Variant | Seed | Added p99, s | Maximum, s | p99 over best, s | Hits | Dirtiest buffer | Upgrade, s |
+|---|---|---|---|---|---|---|---|---|
+| 2.0 | `2ef1a41` | 1, 2 | 1.14, 1.25 | 11, 13 | 2.7, 3.0 | 64%, 63% | 80%, 81% | 570, 583 |
+| | Dirty excess of 1/8 | 1 | 1.16 | 7.8 | 2.7 | 63% | 61% | 563 |
+| | ... of 1/16 instead | 1 | 1.00 | 11 | 2.9 | 62% | 57% | 564 |
+| | ... with a probability that grows with the excess | 1 | 1.28 | 12 | 2.9 | 62% | 73% | 531 |
+| | 1/8, no cache handoff | 1 | 1.78 | 15 | 3.1 | 61% | 69% | 292 |
+| | 1/8, no avoidance of waves or flush-ahead | 1 | 1.15 | 11 | 2.8 | 64% | 60% | 763 |
+| | **`6c23ddd`** | 1, 2, 3 | 1.79, 1.43, 0.84 | 18, 8.5, 14 | 2.9, 3.2, 2.5 | 63%, 62%, 64% | 65%, 68%, 63% | 571, 582, 561 |
+| 1.45 | `65d9d14` | 1 | 0.50 | 7.9 | 0.57 | 97% | 43% | 331 |
+| | `2ef1a41` | 1 | 0.45 | 10.3 | 0.53 | 94% | 41% | 410 |
+| | ... no avoidance of waves or flush-ahead | 1 | 0.57 | 5.2 | 0.70 | 94% | 43% | 545 |
+| | Dirty excess of 1/8 | 1 | 0.61 | 13 | 0.75 | 91% | 42% | 451 |
+| | Both limits | 1 | 0.37 | 6.5 | 0.51 | 95% | 42% | 419 |
+| | **`6c23ddd`** | 1, 2, 3 | 0.48, 0.43, 0.47 | 7.3, 7.9, 6.0 | 0.56, 0.57, 0.57 | 96%, 95%, 95% | 43%, 45%, 52% | 444, 428, 456 |
+
+- The dirty limit lowers the worst backlog, and **gains nothing in delay** at 2.0 MB/s: the final commit's p99 is higher than the control's on both seeds. The
+  mean dirty fraction still grows by 0.008 to 0.015 a minute during the upgrade.
+- The limit on dirty and retained bytes is the likely reason for the lower maximum at the peak load, in four runs of four.
+- Avoidance and flush-ahead together shorten the upgrade by a quarter at both loads, so they stay. They were not compared one by one at this scale. The handoff
+  doubles the duration at 2.0 MB/s, and its gain there rests on one run. The preloading of 0.1.0 is gone.
+- **A wrong guess:** the suspect was `5eae5c0`, through standby loads on saturated disks. Without the handoff, or without pacing, the mean backlog grew at least as fast
+  (to about 100 MiB in 360 s), and the disks read more. Those runs were stopped before their end.
+- The 122 s on 40 servers against 400 s here was not rerun. In the log, each wave at the peak load restarts for 3 s and then mostly waits the whole 20 s for standby loads.
+
+With a read delay of 300 s, `6c23ddd` added 0.96 and 1.00 s on seeds 1 and 2, with served ratios of 1.050 and 1.052. 0.1.0 added 30, 37 and 32 s. Eight
+servers stored their data on a second volume or in memory. Reboots were not rerun on `6c23ddd`.
+
+Eight runs of 0.1.0 ended without a result. At 2.0 MB/s, two filled 24 GB of disk, and one stalled near that. In two more with more space, the load generator ran
+thousands of full collections with a heap that was not full, probably for lack of direct memory; its limit was 6.4 GB instead of the default 12.8 GB. With reboots, on machines with 20 GB,
+one did the same, and two were killed near their end, probably for lack of memory.
 
 ## Disk roofline
 
@@ -77,7 +125,7 @@ at most 2.24 MB/s. The calculated rows assume an even load, and that no block is
 | The profile's peak | 1.45 |
 | Limit if every read misses: 5.24 / 3 | 1.75 |
 | **Measured on `87e68cc`: an upgrade adds 0.55 to 0.87 s** | **1.75** |
-| **Measured: 0.66 s on an early commit, 7.9 to 9.5 s on `521afea`** | **2.0** |
+| **Measured on `6c23ddd`: 0.84 to 1.8 s** | **2.0** |
 | **Measured: overloaded** | **2.4** |
 | Limit with an ideal cache: (5.24 + 2.24) / 3 | 2.49 |
 | Limit if no read misses: 5.24 / 2 | 2.62 |
@@ -162,3 +210,20 @@ the two versions ran beside different variants.
 | `87e68cc` | 1 | 0.66 | 1.66 | 0.66 | 0.81 | 0.61 | 0.89 | 3 | 52 | 13.11 |
 | | 2 | 0.86 | 1.72 | 0.88 | 0.23 | 0.72 | 0.06 | 3 | 60 | 13.19 |
 | | 3 | 0.41 | 1.23 | 0.47 | 0.77 | 0.27 | 0 | 3 | 51 | 13.27 |
+
+### Alone on one machine
+
+It is worse there too. Added p99 in seconds; the runs of a row alternated on one virtual machine.
+
+| Servers, cores | New commit | New | `5d580b9` | Idle CPU in the busiest tenth: new, old |
+|---|---|---|---|---|
+| 20, 8 | `2ef1a41` | 0.54, 0.59, 0.60 | 0.22, 0.26, 0.17 | 7 to 10%, 12 to 24% |
+| 20, 6 (two machines) | `2ef1a41` | 0.68, 0.83, 1.2 | 0.43, 0.49, 0.38 | 1 to 5%, 6 to 11% |
+| 20, 8 | `59209ea` | 0.50, 0.92 | Not run | 5 to 8% |
+| 10, 8; `--period 40s` | `6c23ddd` | 0.33 | 0.12 | 43%, 41% |
+| 20, 8; one old run after both | `d8800c7` | 0.77, 0.73 | 0.33 | 5%, 11% |
+| 10, 8; `--period 40s` | `d8800c7` | 0.30, 0.57 | 0.62, 0.14 | 21 to 27%, 37 to 40% |
+
+[Two stalls](restart-latency.md#descriptors-on-an-event-loop) were found and removed, **without a measurable gain in the p99.** What remains is spread over all jobs: with 10
+servers, the median added delay is 0.035 to 0.06 s against 0.025 s. With 20, a trace showed I/O threads that waited for the CPU at arbitrary points. Registering the jobs
+with their size, as the old benchmark does, gave 0.79 s on 6 cores, so the number of groups is not the cause.

@@ -44,3 +44,12 @@ Together, on an idle 32-core machine with an empty store, nine starts each: star
 0.53 s (0.48 to 0.62). The changes were not timed separately. The first read after a planned restart with 10 million blocks
 (`faro-bench recovery`) fell less, from 0.99 s (0.92 to 1.09) to 0.92 s (0.81 to 0.97), where the ranges overlap. What remains is mostly the start of the
 JVM, Logback and Netty.
+
+## Descriptors on an event loop
+
+Removing the map field above moved the cost into the request path. A watchdog on the I/O threads showed restarted servers loading the descriptors at their first
+`WaitReport`, which had two map fields. Pushes waited 0.2 to 0.5 s on 6 busy cores. The fields are now repeated messages with the same encoding, and the warm-up includes a
+standby request. The next trace, on 8 cores, had no write over 0.3 s.
+
+That moved the client's load of the descriptors to its first drain notice, whose phase it formats: in one run, many jobs of that second were delayed by 0.2 s. Enums are
+now formatted from their Java names. Neither change lowered the [added p99](cache-policy.md#alone-on-one-machine) measurably.
