@@ -143,7 +143,7 @@ All 17 ran, and 13 exited with 0. None had a wrong answer or a hang.
   and reads waited up to 11.8 s. Queueing at the disks is the likely cause; it was not traced. No server was stopping, so these writes were not redirects,
   although the checker reports them as `WRITE_REDIRECT_LIMIT`. Not fixed, and not compared with 0.1.0.
 - **One server's power loss delayed a job by more than 5 s,** which breaks a limit of the guarantees, but none of the requirements.
-  `simulation --seed 6111312 --seeds 1 --log` replays it: 5,051 ms in total, and no single wait above 5 s. Not fixed.
+  `simulation --seed 6111312 --seeds 1 --log` replays it: 5,051 ms in total, and no single wait above 5 s. Fixed later: see [silent-servers.md](silent-servers.md).
 - **Three of six servers lost power at once, and blocks were lost.** The coordinator's log shows that the eight failed applications are those of the
   `POWER_LOSS` burst. Each got an error that names the partition, and no wrong answer. The restart, pause and partition of three servers failed no job.
   The guarantees exclude two domains that crash together, and [0.1.0 failed likewise](audit.md). The list should not have

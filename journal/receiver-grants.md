@@ -95,6 +95,7 @@ The cold TLS failure of the audit needed servers with the JDK's provider, which 
 
 Connecting to all primaries after 0.75 s did not help. The third row still measured the 3 s from the start of each slice, so
 the next slice of a group could wait out a second handshake timeout. With the last row, 1,500 seeds from 7420001 with all faults had no violation.
+The failures that remained were sums of waits: see [silent-servers.md](silent-servers.md).
 
 ## Blocks behind a redirected slice
 
@@ -105,8 +106,7 @@ Redirecting a group's whole backlog sent 61,920 bytes to the reserve in `GrantTe
 
 ## What remains
 
-- **A job's summed waits after a rack's power loss** reach 5.8 s in the 2 seeds above. They were not traced. The likely cause is that the job's
-  steps run on different clients, each of which needs its own timeout.
 - **Constants.** Pushes have 18 of their own, and share 6 of the hedging policy and 3 of the transport's silence detection. The goal was under 25
-  with reads, which have over ten more.
+  with reads, which have over ten more. Two of the 27 have since been derived from others: the send limit's target latency and the overdue factor.
+  The 10 s after a timeout reuse `LateServers.MEMORY`, and are still needed while there is no leader. The 256 KiB are the largest slice.
 - **A backlog beyond those 256 KiB gets no priority** when a primary stops.
