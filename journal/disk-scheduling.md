@@ -34,3 +34,38 @@ One traced run each, on 6 cores of a shared machine. Each row changes the one ab
   pass. Its starvation test required that nothing passes; it now requires the bound of 16 times the size.
 - **Large reads got slower.** Writes end earlier, so their jobs read earlier, and the disks do the same work.
 - Strict priority for group commits was not built. It starves reads under sustained `disk` writes, and idles the disk during each `fsync`.
+
+## The audit's run
+
+One run each on 6 cores; the first was traced. Waits of the final burst, in seconds. No job failed, and no answer was wrong.
+
+| | `2ef1a41` | `b0c434a` |
+|---|---|---|
+| `disk` writes, maximum | 8.8 | 4.1 |
+| `replicated` writes, maximum | 4.0 | 2.5 |
+| Reads under 100 KB: mean, maximum | 0.87, 7.3 | 0.38, 1.6 |
+| Reads of 100 KB to 1 MB | 1.6, 7.0 | 0.63, 2.5 |
+| Reads of 1 to 4 MB | 2.8, 8.0 | 2.0, 5.9 |
+| Reads above 4 MB | 5.2, 10.4 | 4.7, 10.5 |
+| Length of the burst | 11.9 | 12.2 |
+| Violations of `WRITE_REDIRECT_LIMIT`, `JOB_DELAY_LIMIT` | 3, 56 | 0, **31** |
+
+**It still fails,** with 31 reads of over 1 MB. The test is unchanged.
+
+- The reads that begin in the first 0.5 s ask for 476 MB. By 5.5 s, all disks together can transfer 369 MB.
+- At the burst's hit ratio of 31%, those reads need 330 MB from disk. The jobs that finish writing meanwhile add about 108 MB before replication,
+  and the buffers are full. With the burst's 132 MB of disk writes, that is 6.9 s on perfectly balanced disks.
+- This is no proof for every design: a higher hit ratio, or writes that are delayed on purpose, would lower that figure.
+- Serving reads in arrival order should shorten the longest wait, and lengthen those of small reads. It was not measured.
+
+## Cost in an upgrade
+
+`upgrade --buffer-size 128m --read-delay 90s --period 30s`, where a third of the reads miss the cache. The two builds ran at the same time, on 3 cores each.
+
+| Run | Added p99, s: before, after | p99 over the best time, s | Remark |
+|---|---|---|---|
+| 10 servers, 4 waves, seed 3 | 0.74, 0.82 | 1.41, 1.31 | Noise under 0.1 s |
+| 20 servers, 6 waves, seed 1 | 0.97, 1.37 | 2.6, 2.5 | Tests ran on the same cores. Noise 2.3 to 4.0 s. |
+| 20 servers, 6 waves, seed 2 | 2.6, 10.6 | 105, 172 | Both were overloaded before the upgrade, with a noise of 22 to 28 s. After the change, **28 jobs failed;** the errors that were looked at came from the load generator's limit of 3 GB of direct memory, set for these runs. Not traced. |
+
+The full-scale benchmark, and disks that seek, were not measured.

@@ -87,3 +87,24 @@ average of 150 to 200.
 `faro local start --servers 100 --coordinators 3` took 34 s at a load average of 160. An idle server had
 a proportional set size of 88 MB and 36 threads. A rolling restart in 20 waves took 104 s, and the stop
 6 s. One run.
+
+## Twenty starts at once
+
+The [audit](audit-0.2.0.md) measured a read wait of 98.3 s in `slow-restart`, against a target of 95 s and 92.8 s for 0.1.0. That looked like a
+regression, but 0.1.0 had run on 40 machines, and the audit ran 20 servers on 8 shared cores. `slow-restart --seed 610940` on 6 cores:
+
+| Build | Longest read wait, s | First and last server's start, s |
+|---|---|---|
+| 0.1.0 | 97.3, 100.0 | 2.3 to 6.7, 1.0 to 9.0 |
+| `2ef1a41`, with a log line for each disk operation | 99.3, 98.8 | 0.8 to 9.6, 0.8 to 8.6 |
+| `b0c434a` | 99.7 | 0.8 to 9.2 |
+| The same with 6 servers, whose disks each serve 3.3 times the reads | 95.2 | 1.4 to 2.6 |
+| 20 servers with `-XX:CompileThresholdScaling=5` | 95.9 | 0.6 to 5.5 |
+| 20 servers with `Tier3InvocationThreshold=2000`, `Tier3MinInvocationThreshold=1000` and `Tier3CompileThreshold=15000` | 95.9 | 0.7 to 5.4 |
+
+With 20 servers, the wait is 90 s, plus the last start, plus about 0.5 s. All servers start within 3 s, and the cores have no idle time until the
+last one listens. A start takes 0.75 to 0.9 CPU-s in both versions, about 40% of it in the JIT compilers. The servers that are up first then compile their read
+path on the same cores, and the load generator's waiting readers use 0.85 cores.
+
+The higher thresholds are not the default. Each ran once, neither met the target, and their cost for the first requests after a restart and for the
+TLS warm-up was not measured.
