@@ -76,7 +76,7 @@ differed: the median idle CPU was 20 to 51%. Branch `cache-ablation-2` has the s
 
 - **Large shuffles ignored the load.** Since `02bfa70`, a wide shuffle gives every server that is not reported as full an equal share. Before any
   restart, a third of the servers stayed at 100 to 200 MiB dirty for minutes, while others had idle disks. At the peak load, the dirty and retained
-  bytes of the servers ranged from 175 to 255 MiB, and the full ones evicted parts of the largest job. That job had the twelve longest delays.
+  bytes of the servers ranged from 175 to 255 MiB, and the full ones evicted parts of the largest jobs. Those had the twelve longest delays.
 - **A backlog could turn avoidance up.** Only flushed blocks counted towards "half of the buffers". A backlog displaces them, so at about 115 MiB
   dirty the coordinator would have avoided a quarter of the fleet again, on saturated disks. These runs reached a mean of 108 MiB. That this caused the
   earlier collapse is an inference.
@@ -227,3 +227,7 @@ It is worse there too. Added p99 in seconds; the runs of a row alternated on one
 [Two stalls](restart-latency.md#descriptors-on-an-event-loop) were found and removed, **without a measurable gain in the p99.** What remains is spread over all jobs: with 10
 servers, the median added delay is 0.035 to 0.06 s against 0.025 s. With 20, a trace showed I/O threads that waited for the CPU at arbitrary points. Registering the jobs
 with their size, as the old benchmark does, gave 0.79 s on 6 cores, so the number of groups is not the cause.
+
+The best lead is the shorter warm-up: two rounds, against eight in 0.1.0. With `--servers 6 --period 20s` on 4 cores of a busy machine, in alternating runs with seeds 1 and 2,
+`d8800c7` added 0.32 and 0.40 s, the same with 60 rounds 0.21 and 0.16 s, and `5d580b9` 0.14 and 1.26 s. That change was not adopted: each wave took about 0.7 s longer, and
+the effect of the longer outage on reads with a read delay was not measured.
