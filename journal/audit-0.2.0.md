@@ -73,7 +73,6 @@ Two risks were not reproduced:
 | The simulation's `rack-power-loss`, which is new | **Weaker than it was written** until `b970b06`, and `MASKED` again since: see above |
 | `timesOutWhileNoReplicaEverAnswers`, `timesOutOnceTheQueueStops` | **Weaker** until `bc6065f`, and as before since |
 | `movesAnOverdueRedirectBeyondThePinnedServers` | **Weaker** until `b970b06`: 100 bytes for each partition instead of 300. It has 300 again. A lost slice passes the priority of a redirect to at most 256 KiB behind it. |
-| `full-buffer` | 0 | 94% and 73% dirty, which meets the target. Redirect 1.0 s. |
 | `holdsABufferUntilItsLastSliceIsSavedOrItsAttemptIsClosed` | Slightly weaker: four blocks in flight instead of three. It checks no guarantee. |
 | `nondeterministicPartitioningNeverGivesWrongAnswer` | Stricter: Spark 3.5 must now answer correctly instead of failing |
 | The tests of the write window, the preloader and `MemoryBudget`; `prefersTheReplicaThatHasNotRestarted` | Their mechanisms were replaced. The new tests cover the same cases for grants, the cache, `PushAdmission` and replica selection. |
@@ -159,3 +158,38 @@ All 17 ran, and 13 exited with 0. None had a wrong answer or a hang.
 | `split-storm`, alone on 8 cores | `c0fa35b` | Exit code 0. Redirect 0.81 s, at most 3 servers for a group. |
 | `split-storm`, alone on 8 cores | `c0fa35b` | Exit code 0. Redirect 0.51 s, at most 3 servers for a group. |
 | `idle-upgrade`, alone on 8 cores | `c0fa35b` | Exit code 1. 56 violations in 1,695 jobs. |
+
+## Review before pass 3
+
+It covers `2ef1a41..d653b9d`: the topology hash, the relayed list of silent servers, the reader's search, disk reads in steps, the admission of waves,
+placement and the leader's majority check. These changes add no path to a wrong byte, a false acknowledgement, a loss, a deletion on missing information
+or an unbounded wait that reading could find. One older fault was found.
+
+### A stop and one lost disk lost replicated data
+
+`simulation --seed 6111395 --seeds 1 --log` reports a loss on `d653b9d`. The only server of one rack is in a planned stop. A writer still reaches three
+servers of three domains, all in the other rack, and saves single disk copies. One of those servers is then erased.
+
+- **The requirements hold.** The blocks were on disk, an erasure is not a crash, and each error names its partition.
+- **The guarantees of 0.1.0 do not.** They allow a single copy only while a writer reaches one *domain*. The words "or rack" narrowed them, which the first
+  review listed but should not have accepted. So this is a product fault, and the checker is unchanged.
+- **It is not a race.** Repair counts the stopped server as live, and retries it for the whole stop. In a test with four servers, an erasure 60 s after
+  the write also lost blocks. With all four in one rack, nothing was lost.
+
+### Tests and guarantees
+
+| Changed test | As strict? |
+|---|---|
+| `aStreamOfSmallRequestsDoesNotStarveALargeOne` (`b0c434a`) | **Weaker:** the large request may wait for 850 releases instead of 50. The old limit means arrival order, which the change gives up on purpose, so it was not restored. The test now has the exact bound: it passes with 834 and fails with 833. |
+| `largeBufferIsReadFromTheServerThatFlushedIt` (`3fe668c`) | Stricter: the whole shuffle must be dirty, instead of any part. Its buffer grew from 2 to 8 GiB, and a new `FlushTest` case covers the early flush of full runs. |
+| `UpgradeTest`'s case of filling caches | As strict. Its fullest cache went from 90% to 66%, because 90% now counts as full, which `MembershipTest` checks. |
+| `ReadQueueTest`, `RepairQueueTest`, `MembershipChangeTest` | The same cases for the new mechanisms, and more |
+| `separatesCopiesThatAWriterPlacedBeforeItKnewTheRacks` | Its writer now sends a topology hash. The old case, a writer without one, is no longer repaired: see below. |
+| The history checker and the scenarios | Unchanged |
+
+| Change of `docs/guarantees.md` | Effect |
+|---|---|
+| "Reads can overload the disks too" (`90fe9eb`) | **It excused the failed `idle-upgrade`.** It put that run's figures in the section that is exempt from the 5 s, without saying that the run fails. Removed, and reported as a known miss. |
+| The 5 s delay covers a rack, and the known miss of summed waits is gone | Stronger |
+| ... unless the leader fails too, or a node or client runs 0.1.0 | Narrower than the text of 0.1.0, and what remains of that miss. No limit of the checker changed. No simulated rack contains a coordinator. |
+| A copy on a server that is not watched starts a check | Stronger for current clients. Weaker for clients of 0.1.0, whose writes in the 10 s after a join or a change of rack are no longer checked. |

@@ -53,8 +53,8 @@ class MemoryBudgetTest {
     IntStream.range(0, 100).forEach(this::request);
     CompletableFuture<Reservation> large = budget.reserve(500, 50L * MIB, 0, () -> true);
 
-    // Sixteen times its size passes it, and then 50 grants must end.
-    for (int index = 0; index < 16 * 50 + 50; index++) {
+    // Sixteen times the difference of the sizes passes it, and then 50 grants must end.
+    for (int index = 0; index < 16 * (50 - 1) + 50; index++) {
       assertThat(request(1000 + index)).isNotDone();
       releaseOldestGrant();
     }
