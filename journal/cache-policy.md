@@ -231,3 +231,42 @@ with their size, as the old benchmark does, gave 0.79 s on 6 cores, so the numbe
 The best lead is the shorter warm-up: two rounds, against eight in 0.1.0. With `--servers 6 --period 20s` on 4 cores of a busy machine, in alternating runs with seeds 1 and 2,
 `d8800c7` added 0.32 and 0.40 s, the same with 60 rounds 0.21 and 0.16 s, and `5d580b9` 0.14 and 1.26 s. That change was not adopted: each wave took about 0.7 s longer, and
 the effect of the longer outage on reads with a read delay was not measured.
+
+### Where the CPU time goes
+
+**Not fixed.** Pairs of runs started together, each on 8 pinned cores of a 32-core virtual machine. The host took from 1% to a third of the CPU time, so only the two runs of a pair
+are comparable. Each comparison is one pair, with seed 1 unless stated. The base is `d653b9d`. No job failed or gave a wrong answer.
+
+The delay does not come from the upgrade's start, and a plain restart runs no check JVM. The median added delay stayed under 0.06 s for the jobs that ended in the first 25 s, and reached 0.54 s
+after 40 s (0.15 s on 0.1.0). Waves follow each other every 2.7 s, so JVMs that are still compiling accumulate. In cores, from each thread's `schedstat` in the first pair below:
+
+| Threads | Undisturbed: base, 0.1.0 | Upgrade: base, 0.1.0 |
+|---|---|---|
+| All | 3.15, 2.72 | 6.18, 5.46 |
+| Servers' I/O | 1.37, 1.12 | 2.14, 1.75 |
+| Servers' C2 | 0.31, 0.30 | 1.52, 1.24 |
+| Servers' C1 | 0.06, 0.05 | 0.50, 0.50 |
+| Servers' main threads, which run the start | | 0.15, 0.16 |
+| Buffer verification | | 0.04, none |
+| Clients' loops and I/O | 0.84, 0.66 | 0.78, 0.68 |
+| Mean number of threads that wait for a CPU | 3.4, 2.4 | 23.5, 11.6 |
+
+So 13% more CPU time doubles the run queues. One part is the [group plans](group-plans.md): a shuffle of unknown size gets a group for each MiB, and the benchmark of 0.1.0 got one for each
+8 MiB. The runs had 3,826 and 2,362 groups, which is a calculated 24% more pushes. The earlier conclusion that the groups do not matter was too strong. With groups of
+8 MiB, the undisturbed load still took 7 to 9% more CPU time than on 0.1.0, in both clients and servers. That part was not attributed.
+
+| Variant | Added p99, s | Beside it | Added p99, s | Remark |
+|---|---|---|---|---|
+| Base | 0.96 | 0.1.0 | 0.44 | Both logged class loads and safepoints. A group of the base reached 4 servers. |
+| Base, seed 2 | 0.94 | 0.1.0 | 0.40 | |
+| G: groups of 8 MiB | 0.95 | 0.1.0 | 0.60 | Noise of 2.5 and 1.3 s |
+| G and J: inlining boundaries in the read path | 0.77 | G | 0.53 | J saves 9% of C2's time, and no delay. Noise of 2.0 and 1.6 s. |
+| W: 256 pushes in the warm-up | 0.70 | Base | 0.84 | The median time from exit to open port is 3.1 s against 2.3 s. |
+| G, J and W | 0.46 | 0.1.0 | 0.36 | |
+| C2's thresholds times 10 | 0.93 | C1 only | 0.48 | Both double the undisturbed CPU time of the I/O threads. |
+| Compiler threads at nice 19 | 2.9 | No leak detection, with a compilation log | 2.0 | No control, and the host's share was not recorded |
+| G | 1.0 | `-XX:ActiveProcessorCount=2` | 1.2 | Invalid: noise of 7 and 9 s |
+| G, J and W, at [half scale](#each-changes-gain-by-itself) with a read delay | **0.93** | Base | 0.55 | Noise under 0.1 s; the jobs above 100 KB were slower. A build at nice 19 shared the cores. |
+
+The combination removed most of the difference, but none of it was adopted, because the upgrade with a read delay matters more. Larger groups probably concentrate a job's cache
+misses on fewer disks; G and W were not separated there. W alone gained no more than the noise, for a longer outage. Branch `plain-upgrade-variants` has one commit for each.
