@@ -74,6 +74,7 @@ final class ScriptedServer {
   boolean isCached = true;
 
   long queuedDiskBytes;
+  int probeCount;
   int locateCount;
   int diskReadCount;
   long servedBytes;
@@ -126,7 +127,12 @@ final class ScriptedServer {
                   reportedWaits.add(call.getRequest().getWaitTimes());
                   call.respond(Empty.getDefaultInstance());
                 })
-            .handle(Methods.GET_PHASE, call -> call.respond(newPhaseNotice()))
+            .handle(
+                Methods.GET_PHASE,
+                call -> {
+                  probeCount++;
+                  call.respond(newPhaseNotice());
+                })
             .handle(
                 Methods.GET_CLUSTER_MAP,
                 call ->

@@ -28,6 +28,7 @@ final class CopySelector {
   private final boolean requiresAnswer;
   private final List<ServerLink> claimedLinks = new ArrayList<>(3);
   private @Nullable ServerLink failedLink;
+  private int consideredCount;
 
   CopySelector(
       CandidateList candidates,
@@ -45,6 +46,11 @@ final class CopySelector {
   /** Returns the first considered server that was draining or down. */
   @Nullable ServerLink getFailedLink() {
     return failedLink;
+  }
+
+  /** Returns how many leading candidates the claims so far had to consider. */
+  int getConsideredCount() {
+    return consideredCount;
   }
 
   /**
@@ -120,6 +126,7 @@ final class CopySelector {
       ServerLink link = getLink(index);
       if (isIndependent(link)) {
         watch.add(link);
+        consideredCount = Math.max(consideredCount, index + 1);
         failedLink = failedLink == null && link.hasFailed() ? link : failedLink;
         if (filter.test(index)) {
           claimedLinks.add(link);

@@ -61,6 +61,9 @@ final class Slice {
   /** The pushes' {@code topology_hash}. A copy in memory counts only if it was sent with it. */
   private int topologyHash;
 
+  /** How many leading candidates the last search for a missing copy considered. */
+  private int consideredCount;
+
   private int corruptPushCount;
   private boolean done;
 
@@ -261,6 +264,7 @@ final class Slice {
       newCopies.get(0).forwardedCopy = newCopies.remove(1);
     }
     newCopies.forEach(this::addCopy);
+    consideredCount = selector.getConsideredCount();
     ServerLink failedLink = selector.getFailedLink();
     if (countMissingCopies() > 0 && failedLink != null) {
       recordLostServer(failedLink, context.getNanos());
@@ -347,15 +351,21 @@ final class Slice {
 
   /**
    * Lets the silence timeouts of several unreachable servers run at the same time: those of the
-   * spares when one server is silent, and those of all servers if the next is silent too, as when a
-   * rack fails. While many servers are late, the client may be short of CPU, so only the latter.
+   * spares when one server is silent. While many servers are late, the client may be short of CPU,
+   * so that takes a timeout and a second silent server. Only if no spare answers either, as when a
+   * rack fails, does the search widen, geometrically. Connections to a whole fleet would overload
+   * the servers that are merely slow, and cause further timeouts.
    */
   private void watchSparesIfSilent() {
     int depth = 0;
     if (countMissingCopies() > 0
         && sender.getServers().hasRecentTimeout()
         && watch.hasServer(link -> link.isSuspected(ServerLink.PING_INTERVAL))) {
-      depth = candidates.size();
+      int spareLimit = candidates.getSpareLimit();
+      depth =
+          consideredCount <= spareLimit
+              ? spareLimit
+              : Math.min(candidates.size(), consideredCount * spareLimit);
     } else if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
         && watch.hasServer(link -> link.isWritable() && !link.isResponsive())
         && !sender.isDelayCommon()) {

@@ -1,0 +1,81 @@
+package io.faro.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.Durability;
+import io.faro.core.placement.CandidateDepths;
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.Member;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How many servers of a large fleet a writer probes when some are silent. */
+class SpareSearchTest extends ClientTestBase {
+  private static final int SERVER_COUNT = 1000;
+  private static final Duration REDIRECT_LIMIT = Duration.ofSeconds(5);
+
+  @BeforeEach
+  void startFleet() {
+    startCluster(SERVER_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void probesOnlyTheSparesIfTwoPrimariesAreSilent(boolean isConnected) {
+    if (isConnected) {
+      commitAttempt(0, 100);
+    }
+    isolateServer(1);
+    await(startAttempt(1, 100), REDIRECT_LIMIT);
+    scheduler.runFor(Duration.ofSeconds(3));
+    isolateServer(2);
+
+    await(startAttempt(2, 100), REDIRECT_LIMIT);
+
+    scheduler.runFor(SECOND);
+    assertThat(servers.stream().filter(server -> server.probeCount > 0).count())
+        .isLessThanOrEqualTo(CandidateDepths.WRITE_SPARES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void findsTheLastTwoCandidatesIfAllOthersAreSilent(boolean isConnected) {
+    if (isConnected) {
+      commitAttempt(0, 100);
+    }
+    List<Integer> order =
+        CandidateOrder.compute(APPLICATION_ID, handle.getPlacement(0), clusterMap).stream()
+            .map(Member::serverId)
+            .toList();
+    order.subList(0, SERVER_COUNT - 2).forEach(this::isolateServer);
+
+    await(startAttempt(1, 100), REDIRECT_LIMIT);
+
+    assertThat(listHolderIds()).containsAll(order.subList(SERVER_COUNT - 2, SERVER_COUNT));
+  }
+
+  @Test
+  void savesWithinTheLimitIfOneOfTwoRacksIsSilent() {
+    publishClusterMap(
+        server ->
+            new Member(
+                server.serverId,
+                server.getAddress(),
+                server.serverId % 20,
+                1 + server.serverId % 2,
+                Member.Status.ACTIVE,
+                0));
+    createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 3)));
+    for (int serverId = 2; serverId <= SERVER_COUNT; serverId += 2) {
+      isolateServer(serverId);
+    }
+
+    await(startAttempt(0, 100), REDIRECT_LIMIT);
+
+    assertThat(listHolderIds()).contains(1);
+  }
+}
