@@ -29,6 +29,10 @@ public final class CorruptionRecorder {
   /** Does nothing if {@code run} has left {@code segment}, from which the read failed. */
   public static void markUnreadable(
       StoreContext context, Run run, @Nullable Segment segment, String reason) {
+    if (segment != null && segment.getDisk().io.isClosed()) {
+      // A stop fails the reads in progress, which says nothing about their data.
+      return;
+    }
     context.lock.run(
         () -> {
           if (!run.isUnreadable()
