@@ -26,13 +26,42 @@ a copy of everything while the option is rolled out to a cluster of one rack.
 ## When only one rack is reachable
 
 Two memory copies in that rack would be faster. But no server would know that they need a third when the other rack returns, and a
-writer with an old map would keep writing such pairs after any check. The writer therefore uses the single disk copy, whose mark
+writer with an old map would keep writing such pairs after any check. The writer therefore saves a disk copy, whose single-copy mark
 already survives crashes and starts a repair. The cost is disk durability's latency while one of two racks is down.
 
 Repair does put the second copy in the same rack while no other is live. It needs no mark for that: each holder sees in the map when
 a second rack becomes available, and checks the group again.
 
+### The disk copy alone lost data
+
+At first the disk copy was the only one, and the guarantee was narrowed from "only one domain" to "only one domain or rack". That was wrong.
+The audit's seed 6111395 lost saved blocks, and `OneReachableRackTest` shows how: with racks `a b a a`, the server of `b` is in a planned stop,
+and the disks of another are erased. The writer had reached three domains. The guess that repair soon adds the second copy was wrong too:
+a stopped server counts as live, so it is the only partner, and repair retries it for the whole stop.
+
+| Option | Result |
+|---|---|
+| Repair copies within the rack while its partners are stopped | Not built. It leaves a window after the acknowledgement. It also cannot ask the stopped server what it has, so it would copy every pending group again. |
+| Two disk copies | Not built. The slice would wait for the slower of two group commits, and both holders would repair the group. |
+| The disk copy, and a copy in memory in a second domain | Built. The first survives the rack's power loss and has the mark; the second survives the loss of the first server's disks. |
+
+The disk copy alone now saves a slice only if no other domain is available after its acknowledgement. Because it can now wait for a partner,
+the rules for pairs apply to it: its acknowledgement ends with its connection, and if its server is not watched, the partner must check the group.
+
+| Check | Before | After |
+|---|---|---|
+| `OneReachableRackTest` | 2 of 6 cases lose data | All pass |
+| Seed 6111395 | Loses data | No violation |
+| 200 seeds from 6310001, `--faults rack-power-loss` | Not run | No violation |
+| 300 seeds from 6111201 | Not run | No violation |
+| 300 seeds from 6410001, `--racks a,b,a,a,a,a` | Not run | No violation |
+
+The second push's cost in throughput was not measured.
+
 ## What remains
+
+Repair still waits for a stopped server that is its only partner. A block that was written while only one domain was reachable, or
+that loses a copy during the stop, has one copy until the stop ends. The status reports it as under-replicated.
 
 Clients of 0.1.0 ignore racks. Servers could check every group that such a client appends to, but those groups would be pending
 all the time, and a wave waits for zero pending bytes. That was not built.

@@ -13,7 +13,8 @@ import java.util.Map;
  * @param pushedBytes block bytes sent, with replicas and retries
  * @param fetchedBytes block and index bytes received
  * @param redirectedSliceCount buffers of blocks that moved to another server or waited for one
- * @param singleCopySliceCount buffers of replicated shuffles that were saved on one server's disk
+ * @param singleCopySliceCount buffers of replicated shuffles that were saved on one server's disk,
+ *     because only one domain or rack was available
  * @param duplicateBlockCount copies of blocks that readers were offered and discarded
  * @param corruptBlockCount blocks that readers received with an invalid checksum
  * @param coordinatorRequestCount registrations, lease renewals and ends, with retries

@@ -11,20 +11,17 @@ final class Copies {
   private Copies() {}
 
   /**
-   * Returns whether one server has acknowledged from disk, or two independent servers from memory
-   * while both were alive. Lost copies must have been removed.
+   * Returns whether the servers of a {@linkplain #isPair pair} have acknowledged while both were
+   * alive. Lost copies must have been removed.
    */
-  static boolean isSaved(List<Copy> copies) {
+  static boolean hasAcknowledgedPair(List<Copy> copies) {
     for (Copy copy : copies) {
       if (copy.state != State.ACKNOWLEDGED) {
         continue;
       }
-      if (copy.sync) {
-        return true;
-      }
       for (Copy other : copies) {
         if (other.state == State.ACKNOWLEDGED
-            && other.link.isIndependentOf(copy.link)
+            && isPair(copy, other)
             && copy.isConfirmedFor(other)
             && other.isConfirmedFor(copy)) {
           return true;
@@ -34,19 +31,41 @@ final class Copies {
     return false;
   }
 
+  static boolean hasSyncCopy(List<Copy> copies) {
+    return copies.stream().anyMatch(copy -> copy.sync);
+  }
+
+  static boolean hasDiskAcknowledgement(List<Copy> copies) {
+    return copies.stream().anyMatch(copy -> copy.sync && copy.state == State.ACKNOWLEDGED);
+  }
+
   /** Returns how many of {@code requiredCount} copies those that match {@code filter} lack. */
   static int countMissing(List<Copy> copies, int requiredCount, Predicate<Copy> filter) {
-    List<ServerLink> links = new ArrayList<>(2);
+    List<Copy> countedCopies = new ArrayList<>(2);
     for (Copy copy : copies) {
       if (filter.test(copy)) {
-        if (copy.sync
+        if (requiredCount == 1
             || copy.forwardedCopy != null
-            || links.stream().anyMatch(copy.link::isIndependentOf)) {
+            || countedCopies.stream().anyMatch(other -> isPair(copy, other))) {
           return 0;
         }
-        links.add(copy.link);
+        countedCopies.add(copy);
       }
     }
-    return links.isEmpty() ? requiredCount : 1;
+    return countedCopies.isEmpty() ? requiredCount : 1;
+  }
+
+  /**
+   * Two copies must differ in domain. They may share a rack if one is on disk: it survives the
+   * rack's power loss, and its single-copy mark makes repair add a copy in another rack.
+   */
+  private static boolean isPair(Copy first, Copy second) {
+    return areSeparated(first.link, second.link, first.sync || second.sync);
+  }
+
+  static boolean areSeparated(ServerLink first, ServerLink second, boolean allowsSameRack) {
+    return allowsSameRack
+        ? first.getMember().domain() != second.getMember().domain()
+        : first.isIndependentOf(second);
   }
 }

@@ -55,13 +55,14 @@ final class Copy {
   }
 
   /**
-   * Returns whether the copy cannot be sent, or is in the memory of a server that may have died.
+   * Returns whether the copy cannot be sent, or awaits a second copy while its server may have
+   * died.
    */
   boolean isLost() {
     return switch (state) {
       case QUEUED -> !link.isWritable();
       case SENT -> false;
-      case ACKNOWLEDGED -> !sync && (connection == null || !connection.isOpen());
+      case ACKNOWLEDGED -> !slice.usesDisk() && (connection == null || !connection.isOpen());
     };
   }
 }

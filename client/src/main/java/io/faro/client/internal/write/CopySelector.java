@@ -25,6 +25,7 @@ final class CopySelector {
   private final CandidateList candidates;
   private final Function<ServerLink, PushQueue> queues;
   private final ServerWatch watch;
+  private final boolean allowsSameRack;
   private final boolean requiresAnswer;
   private final List<ServerLink> claimedLinks = new ArrayList<>(3);
   private @Nullable ServerLink failedLink;
@@ -35,10 +36,12 @@ final class CopySelector {
       Function<ServerLink, PushQueue> queues,
       ServerWatch watch,
       List<Copy> copies,
+      boolean allowsSameRack,
       boolean requiresAnswer) {
     this.candidates = candidates;
     this.queues = queues;
     this.watch = watch;
+    this.allowsSameRack = allowsSameRack;
     this.requiresAnswer = requiresAnswer;
     copies.forEach(copy -> claimedLinks.add(copy.link));
   }
@@ -119,12 +122,12 @@ final class CopySelector {
   }
 
   /**
-   * Claims the first of {@code count} candidates that matches and is independent of the claimed.
+   * Claims the first of {@code count} candidates that matches and is separated from the claimed.
    */
   private int claimFirst(int count, IntPredicate filter) {
     for (int index = 0; index < count; index++) {
       ServerLink link = getLink(index);
-      if (isIndependent(link)) {
+      if (isSeparated(link)) {
         watch.add(link);
         consideredCount = Math.max(consideredCount, index + 1);
         failedLink = failedLink == null && link.hasFailed() ? link : failedLink;
@@ -152,9 +155,9 @@ final class CopySelector {
     return getLink(index).isResponsive();
   }
 
-  private boolean isIndependent(ServerLink link) {
+  private boolean isSeparated(ServerLink link) {
     for (ServerLink claimedLink : claimedLinks) {
-      if (!link.isIndependentOf(claimedLink)) {
+      if (!Copies.areSeparated(link, claimedLink, allowsSameRack)) {
         return false;
       }
     }

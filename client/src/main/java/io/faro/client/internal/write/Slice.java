@@ -185,12 +185,19 @@ final class Slice {
       return;
     }
     removeLostCopies();
-    if (Copies.isSaved(copies)) {
+    if (usesDisk() ? Copies.hasDiskAcknowledgement(copies) : Copies.hasAcknowledgedPair(copies)) {
       finishSaved();
       return;
     }
-    if (countMissingCopies() > 0) {
+    if (countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
       addMissingCopies();
+    }
+    if (Copies.hasSyncCopy(copies) && countMissingCopies() > 0) {
+      boolean hasSecondDomain = tryAddCopyInSecondDomain();
+      if (!hasSecondDomain && Copies.hasDiskAcknowledgement(copies)) {
+        finishSaved();
+        return;
+      }
     }
     if (context.hasElapsed(startNanos, ServerLink.CONNECT_WAIT) || copies.isEmpty()) {
       replaceLateCopies();
@@ -225,7 +232,7 @@ final class Slice {
     }
   }
 
-  private boolean usesDisk() {
+  boolean usesDisk() {
     return candidates.getPlacement().durability() == Durability.DISK;
   }
 
@@ -241,15 +248,14 @@ final class Slice {
     if (copies.isEmpty()) {
       topologyHash = getCurrentTopologyHash();
     }
-    CopySelector selector = newSelector(copies);
     boolean sync = usesDisk();
-    // After two ping intervals, the watch has renewed all evidence.
-    boolean awaitsRechecks = !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
+    CopySelector selector = newSelector(copies, sync);
     List<Copy> newCopies = new ArrayList<>(2);
     for (int count = countMissingCopies(); count > 0; count--) {
-      int index = selector.claimCandidate(awaitsRechecks);
+      int index = selector.claimCandidate(awaitsRechecks());
       if (index == CopySelector.NONE) {
-        // At most one domain is available, so one of its servers must acknowledge from disk.
+        // At most one domain or rack is available, so one of its servers must acknowledge from
+        // disk.
         index = sync ? CopySelector.NONE : selector.findAnyCandidate();
         newCopies = index == CopySelector.NONE ? List.of() : List.of(newCopy(index, true));
         break;
@@ -266,9 +272,30 @@ final class Slice {
     newCopies.forEach(this::addCopy);
     consideredCount = selector.getConsideredCount();
     ServerLink failedLink = selector.getFailedLink();
-    if (countMissingCopies() > 0 && failedLink != null) {
+    if (failedLink != null && countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
       recordLostServer(failedLink, context.getNanos());
     }
+  }
+
+  /**
+   * Pairs the sync copy with a copy in memory in another domain of any rack, once that server is
+   * ready. Returns false if no other domain has a server that is available or awaited.
+   */
+  private boolean tryAddCopyInSecondDomain() {
+    CopySelector selector = newSelector(copies, false);
+    int index = selector.claimCandidate(awaitsRechecks());
+    if (index == CopySelector.NONE) {
+      return false;
+    }
+    if (selector.isReady(index)) {
+      addCopy(newCopy(index, false));
+    }
+    return true;
+  }
+
+  /** After two ping intervals, the watch has renewed all evidence. */
+  private boolean awaitsRechecks() {
+    return !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
   }
 
   /** Moves each late copy that is still queued, and hedges the others. */
@@ -324,7 +351,7 @@ final class Slice {
       return;
     }
     int index =
-        newSelector(copies.stream().filter(this::isTimely).toList())
+        newSelector(copies.stream().filter(this::isTimely).toList(), copy.sync)
             .claimReplacement(delay, link -> hasUsed(link, copy.state == State.QUEUED));
     if (index == CopySelector.NONE) {
       return;
@@ -406,12 +433,14 @@ final class Slice {
     }
   }
 
-  private CopySelector newSelector(List<Copy> keptCopies) {
+  /** {@code sync} applies to the copies that are added to {@code keptCopies}. */
+  private CopySelector newSelector(List<Copy> keptCopies, boolean sync) {
     return new CopySelector(
         candidates,
         link -> sender.getQueue(link, lostServer),
         watch,
         keptCopies,
+        sync || Copies.hasSyncCopy(keptCopies),
         sender.getServers().hasRecentTimeout());
   }
 
@@ -420,7 +449,7 @@ final class Slice {
    * those that were already told otherwise get the slice again.
    */
   private Copy newCopy(int candidateIndex, boolean sync) {
-    if (!sync
+    if (!usesDisk()
         && (topologyHash != getCurrentTopologyHash() || !candidates.isWatched(candidateIndex))) {
       topologyHash = ClusterMap.UNMATCHED_TOPOLOGY_HASH;
       copies.forEach(this::resendIfOutdated);
@@ -489,13 +518,13 @@ final class Slice {
     for (Copy copy : copies) {
       if (copy.state == State.ACKNOWLEDGED) {
         source.attempt.addLocation(candidates.getPlacement().splitLevel(), copy.candidateIndex);
-        if (copy.sync && candidates.getPlacement().durability() == Durability.REPLICATED) {
-          context.metrics().add(ClientMetrics.Counter.SINGLE_COPY_SLICES, 1);
-        }
       } else if (copy.state == State.SENT && !isTimely(copy)) {
         sender.recordHedgeWin(this);
         copy.queue.recordBypass();
       }
+    }
+    if (!usesDisk() && Copies.hasDiskAcknowledgement(copies)) {
+      context.metrics().add(ClientMetrics.Counter.SINGLE_COPY_SLICES, 1);
     }
     bypassedQueues.forEach(PushQueue::recordBypass);
     progressNanos = context.getNanos();
