@@ -176,6 +176,8 @@ servers of three domains, all in the other rack, and saves single disk copies. O
 - **It is not a race.** Repair counts the stopped server as live, and retries it for the whole stop. In a test with four servers, an erasure 60 s after
   the write also lost blocks. With all four in one rack, nothing was lost.
 
+`be445ea` [fixes it](racks.md#the-disk-copy-alone-lost-data): the writer adds a copy in memory in a second domain. That test is now `OneReachableRackTest`.
+
 ### Tests and guarantees
 
 | Changed test | As strict? |
@@ -193,3 +195,41 @@ servers of three domains, all in the other rack, and saves single disk copies. O
 | The 5 s delay covers a rack, and the known miss of summed waits is gone | Stronger |
 | ... unless the leader fails too, or a node or client runs 0.1.0 | Narrower than the text of 0.1.0, and what remains of that miss. No limit of the checker changed. No simulated rack contains a coordinator. |
 | A copy on a server that is not watched starts a check | Stronger for current clients. Weaker for clients of 0.1.0, whose writes in the 10 s after a join or a change of rack are no longer checked. |
+| Only one domain allows the single disk copy (`be445ea`) | As in 0.1.0 again. Its new limits are true, and were true before: repair waits for the stopped servers of the only other rack, and until then the blocks do not survive the loss of all disks of their rack. |
+
+`3bce4d9`, `7ade25d` and `be445ea` were reviewed afterwards, without a finding. They weaken no test. `7ade25d` adds none.
+
+## Pass 3
+
+Commands, seeds and limits were unchanged, and each ran once. Four ran at a time on one machine of 32 cores and one disk, each pinned to its own 8 cores.
+Unrelated tests shared all cores for the first 7 minutes, and a build at the lowest priority for one minute, which included the start of `split-storm`.
+
+**The runs on real processes used `7ade25d`, which lacks the fix above.** The three simulations used `be445ea`.
+
+| Run | Exit code | Result |
+|---|---|---|
+| `faults-plain` | 0 | 41 faults, 3,693 jobs |
+| `faults-handoff` | 0 | 43 faults, 3,606 jobs |
+| `faults-spark3-tls` | 0 | 41 faults, 4,580 jobs, 327 Spark jobs |
+| `faults-spark4` | 0 | 41 faults, 4,124 jobs, 321 Spark jobs |
+| `repair` | 0 | 1.3 GB copied in 5.3 s |
+| `overload-base` | 0 | Redirect 1.7 s; an attempt stalled for 3.3 s |
+| `overload-three` | **1** | 8 of 40 jobs got `DataLossException`. Redirects took at most 1.8 s. |
+| `overload-64` | 0 | Redirect 1.8 s; an attempt stalled for 4.7 s |
+| `overload-disk` | 0 | Redirect 2.4 s on the wire, and 3.2 s as reported by the client |
+| `slow-restart` | 0 | Read wait 97.0 s, which misses the target of 95 s ([cause](jvm-startup.md#twenty-starts-at-once)). None of 4,012 duplicates was delivered. |
+| `full-buffer` | 0 | 91% and 75% dirty. Redirect 0.11 s. |
+| `split-storm` | 0 | Redirect 1.7 s, which misses the target of 1 s. No reassignment request, and at most 3 servers for a group. |
+| `compatibility` | 0 | No failed Java or Spark job of either version. One Spark load missed its target for `served_bytes_ratio`. |
+| `idle-upgrade` | **1** | No failed job of 1,694. One write took 5.5 s, and there were 29 violations of the job delay limit. |
+| `simulation` | 0 | 2,000 runs, which include seeds 6111312 and 6111395 |
+| `simulation-30` | 0 | 32 runs |
+| `simulation-crash` | 0 | 1,092 runs |
+
+15 of the 17 exited with 0. None had a wrong answer or a hang, or broke a promise of the requirements. Both failures also occurred in pass 2:
+
+- **`idle-upgrade` still fails in its final burst,** which starts 37 s after the last upgrade, with no fault active. Clients then read 799 MB from eight disks of 8 MiB/s,
+  which [saturates them](disk-scheduling.md). 29 jobs waited 5.2 to 13.3 s for their reads, against at most 11.8 s in pass 2. The slow write was a `disk` job of 16 MiB, and
+  no redirect. During the upgrades, no write took over 2.6 s, and no `replicated` job waited over 2.3 s. Not fixed; the guarantees report the miss.
+- **`overload-three` lost blocks when three of six servers lost power at once.** The eight failed applications are those of the `POWER_LOSS` burst, and each error
+  names a partition. The requirements cover one crash, and the guarantees one domain or rack.
