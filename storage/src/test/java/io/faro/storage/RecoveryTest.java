@@ -3,6 +3,7 @@ package io.faro.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.faro.core.block.BlockIndex;
 import io.faro.storage.FaultyFileAccess.Fault;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -25,6 +26,20 @@ class RecoveryTest extends StoreFixture {
     assertThat(result.problems()).isEmpty();
     assertThat(files.readBytes).hasValueLessThan(10_000);
     assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void reportsNoLossForReadsThatAStopCancels() {
+    open();
+    appendAttempts(SHUFFLE, 0, 100);
+    BlockIndex entries = locate(SHUFFLE).entries();
+    restart();
+    files.readObserver = store::close;
+
+    assertThat(fetch(SHUFFLE, entries)).hasSizeLessThan(entries.size());
+    crash();
+
+    assertThat(lossReports).isEmpty();
   }
 
   @Test
