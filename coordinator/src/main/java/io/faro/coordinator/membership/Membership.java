@@ -21,6 +21,7 @@ import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.ServerPhase;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,11 @@ public final class Membership {
   /** When most of the fleet was last silent. Servers get a whole dead timeout to reconnect. */
   private long lastIsolatedMillis;
 
+  /** The servers that have sent no heartbeat since this leader was elected. */
+  private final Set<Integer> reconnectingServerIds = new HashSet<>();
+
+  private long lastReconnectionMillis;
+
   public Membership(CoordinatorSettings settings, LeaderClock clock, StateWriter writer) {
     this.settings = settings;
     this.clock = clock;
@@ -59,6 +65,7 @@ public final class Membership {
     this.state = writer.getState();
     this.mapEncoder = new MapEncoder(state);
     state.getServers().forEach(server -> resetActivity(getId(server)));
+    reconnectingServerIds.addAll(activitiesById.keySet());
   }
 
   public static int getId(ServerRecord server) {
@@ -112,6 +119,9 @@ public final class Membership {
       skipLostIds(request.getKnownMapVersion());
     }
     getActivity(server).recordHeartbeat(request, channel, clock.getMillis());
+    if (reconnectingServerIds.remove(getId(server))) {
+      lastReconnectionMillis = clock.getMillis();
+    }
     boolean drained =
         request.getDrained() || request.getPhase() == ServerPhase.SERVER_PHASE_RESTARTING;
     boolean lostBlocks = request.getLossCount() > server.getLossCount();
@@ -289,6 +299,10 @@ public final class Membership {
     boolean locked = findDrainTarget(server) != null;
     if (server.getDrained()) {
       return !locked && silenceMillis > settings.restartTimeout().toMillis();
+    }
+    if (reconnectingServerIds.contains(getId(server))) {
+      // While others still arrive, the server may be in this leader's backlog of connections.
+      silenceMillis = Math.min(silenceMillis, clock.getMillis() - lastReconnectionMillis);
     }
     // A locked server that this leader never heard may have drained during the failover.
     return silenceMillis > settings.deadTimeout().toMillis()

@@ -177,6 +177,21 @@ class MembershipTest {
   }
 
   @Test
+  void newLeaderCountsTheTimeoutFromTheLastReconnection() {
+    FakeServer lateServer = cluster.servers.get(0);
+    lateServer.silent = true;
+    server.silent = true;
+    cluster.failOver();
+    cluster.runSeconds(7);
+    lateServer.silent = false;
+
+    cluster.runSeconds(9);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_ACTIVE);
+    cluster.runSeconds(3);
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MEMBER_STATUS_DEAD);
+  }
+
+  @Test
   void plannedStopStartsNoRepairUntilTheRestartTimeout() {
     server.terminate();
     cluster.runSeconds(90);
