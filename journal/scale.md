@@ -326,3 +326,56 @@ One Java shard ran against 400 servers in one JVM, and was stopped for three qua
 Neither a leak nor a retry storm: the open-loop harness has no task slots, so a slow process accumulates attempts, and each stays within its own limit. An executor has
 as many attempts as cores. The client made it worse, because a flush of about 1 KB for each group kept a buffer of 32 KiB. The Spark drivers had a heap limit of 8 GB each,
 two to a machine of 20 GB, and 1,024 task threads.
+
+### Two more failed runs on 400 servers
+
+A rehearsal on 40 one-core servers (`cd480ec`, half Spark, a read delay of 15 s, from 0.1.0) was clean: an added p99 of 0.35 s with a noise of 0.62 s, in 108 s.
+A run on 400 one-core machines then started, and its recordings were lost with the machines. The next two upgraded from `5d580b9`, with a read delay of 120 s and seed 5.
+In both, each Java shard had 150 applications in one process, whose limit was 20,000 open files.
+
+| | Peak load, to `d653b9d` | A sixth of it, to `7ade25d` |
+|---|---|---|
+| Servers on a machine of 4 cores; cores of a coordinator | 6; 2 | 25; 1 |
+| Java shards, Spark shards, wide shuffle per minute | 20, 20, 2 GiB | 4, 2, 512 MiB |
+| Upgrade | Wave 15 started after 374 s, and wave 16 never did | Complete in 279 s |
+| Spark jobs, without the wide shard; failed | 62,368; 0 | 3,227; 0 |
+| ... added p99 and maximum | 3.9 and 16 s, for jobs due in the first 390 s | 3.7 and 8.7 s |
+| Failed Java jobs | 1,150 in the 4 shards that ended in time | 229 of 12,907 |
+| Added p99 of all shards | No figure | 50 s |
+| Longest redirect; read wait | 53 s; 121 s in those 4 shards | 177 s; 123 s |
+| Recorded load | 1,525 jobs, started during the first 12 waves; no violation | 928 jobs on one saturated core; 406 failed |
+| Wrong answers, recomputed maps | 0 | 0 |
+
+Each failure that was examined was a read that could not open a socket for 120 s. A Spark driver has one connection to each server, so none came near the limit.
+The wide shard's own jobs fell behind, by up to 326 and 90 s; in the first run that began before the upgrade. Its cause was not traced.
+
+**The first run: two silent servers made a writer connect to all 400.** The hosts took 54 to 58% of the CPU time of three server machines. After one timeout and
+one late probe, a slice watched every candidate, to survive a rack's power loss. Each such application opened 400 connections, which loaded the slow servers further.
+All 12 Java shards with a recording degraded within 35 s of each other, after the last wave, and did not recover. Their single-copy writes are the likely reason why the
+0.1.0 coordinator admitted no further wave. `split-storm` had collapsed in the same way on a busy machine, and that had been put down to the machine.
+
+The search now stays within the 8 spares until none of them answers, and then widens by a factor of 8 at each step.
+
+| | Before | After |
+|---|---|---|
+| `SpareSearchTest`: servers probed of 1,000, with two silent | 1,000 | At most 8 |
+| ... a write while one of two racks is silent | 3.6 s | 4.5 s |
+| 400 real servers, 18 of them paused repeatedly for 50 s, two shards of each client side by side: most sockets, from about 8,000 | 12,075 and 12,747 | 9,685 and 9,418 |
+
+That comparison did not reproduce the collapse, so the cause is inferred from the test and the timeline.
+
+**The second run: the new leader declared 165 live servers dead.** The sockets of each Java shard stayed at 10,000 to 13,000 through all 20 waves, and no job failed in them. The upgrade's last step moved
+the leadership to a cold JVM on one core. It heard 235 servers in 6 s, and then none for 9 s. After 12 s it declared the others dead: fewer than half, so the guard for an isolated leader did not apply. They
+began to return 3 s later. Meanwhile 385 repairs had started, the server machines had no idle CPU, and every Java shard reached its limit of open files.
+For a server that the leader has not heard yet, the timeout now counts from the latest reconnection of another. That would have covered this gap by a second. It has a unit test, and has not run at this size.
+A client at its limit also stayed there for minutes: see [open-files.md](open-files.md).
+
+Smaller findings:
+
+- Eleven servers of 0.1.0 logged lost blocks as they stopped, because the stop had cancelled a read of their compaction. Nothing was lost. The report is now suppressed.
+- Each change of the list of silent servers is sent on every connection. In a process with 12,000 connections that may matter; it was not measured.
+- The fault run after the first one is void: it started on the stalled upgrade, beside load processes that had not ended.
+
+**Not shown for 0.2.0:** a clean upgrade, a restart or the faults at 400 servers, and any run on 1,000 machines. For a repeat, give each coordinator 4 cores, the recorded load
+at least 2, and each Java process at most 50 applications. Replace machines whose CPU steal is above 20%, and give the wide shuffle separate executors.
+Six servers to a machine started in 3 minutes, against 11 for 400 machines.
