@@ -197,7 +197,8 @@ servers of three domains, all in the other rack, and saves single disk copies. O
 | A copy on a server that is not watched starts a check | Stronger for current clients. Weaker for clients of 0.1.0, whose writes in the 10 s after a join or a change of rack are no longer checked. |
 | Only one domain allows the single disk copy (`be445ea`) | As in 0.1.0 again. Its new limits are true, and were true before: repair waits for the stopped servers of the only other rack, and until then the blocks do not survive the loss of all disks of their rack. |
 
-`3bce4d9`, `7ade25d` and `be445ea` were reviewed afterwards, without a finding. They weaken no test. `7ade25d` adds none.
+`3bce4d9`, `7ade25d`, `be445ea` and `0d25cbb` were reviewed afterwards. No path to a wrong answer, loss or unbounded wait was found, and they weaken no test.
+With `0d25cbb`, a new leader starts a silent server's repair only 10 s after the last reconnection of another.
 
 ## Pass 3
 
@@ -233,3 +234,22 @@ Unrelated tests shared all cores for the first 7 minutes, and a build at the low
   no redirect. During the upgrades, no write took over 2.6 s, and no `replicated` job waited over 2.3 s. Not fixed; the guarantees report the miss.
 - **`overload-three` lost blocks when three of six servers lost power at once.** The eight failed applications are those of the `POWER_LOSS` burst, and each error
   names a partition. The requirements cover one crash, and the guarantees one domain or rack.
+
+### Runs outside the list of pass 3
+
+| Run | Commit | Result |
+|---|---|---|
+| The three simulations | `a39fe7c` | No violation |
+| `faults-plain`, `compatibility` | `be445ea` | Exit code 0 |
+| `simulation --seed 6310001 --seeds 600 --faults rack-power-loss` | `be445ea` | No violation |
+| `simulation --seed 6510001 --seeds 400 --racks a,b,a,a,a,a --faults erased-during-stop` | `be445ea` | No violation in 1,004 faults |
+| `idle-upgrade` | 0.1.0 | It fails too: 215 violations, and jobs waited up to 19.1 s |
+| `split-storm`, three times | `be445ea` | Exit code 0. Redirects of 2.1, 2.1 and 1.9 s. In the first, a group used 4 servers. |
+| `split-storm`, three times, alternating with the next row | `a39fe7c` | **Stopped after 90 s;** then redirects of 1.0 and 0.78 s |
+| The same | `2ef1a41` | Redirects of 0.77 and 1.9 s; then **stopped after 90 s** |
+
+**`split-storm` did not finish in two of these nine runs,** before and after the changes. A run usually takes about a minute, and the last six had a timeout of 90 s.
+In both, the load process had reached its limit of 20,000 open files. They wrote no report, so their redirects and jobs are unknown, as is whether they would have recovered.
+Each was pinned to 8 cores while other benchmarks ran on the machine. The cause was not traced. The symptom is that of the
+[failed runs on 400 servers](scale.md#two-more-failed-runs-on-400-servers), so `3bce4d9` has not removed it. Those runs failed Java jobs during an upgrade, which the requirements forbid.
+No run of this audit on real processes had more than 20 servers.
