@@ -26,3 +26,28 @@ interval of the disk probe. No task failed.
 Recreating the Ratis server inside the process would avoid the rule that
 [some restarts need all three coordinators](coordinator-old-disks.md). It was not built: it is a second start-up
 path, it frees no descriptors, and a stuck coordinator already cannot lead.
+
+## A client that stayed at its limit
+
+In two runs on 400 servers, load generators with about 300 sessions reached 20,000 open files during a
+disturbance and stayed there for minutes. Reads of intact data failed after 120 s. Most connections were idle, but
+closed only after 60 s. A server without a socket counted as down, so writers and readers moved on to spares, which
+took every descriptor that became free.
+
+Now `ReclaimingNetwork` sees each stream that has no socket, also one to a coordinator, and closes the client's idle
+server connections, at most every 250 ms. Each part was removed by itself, and `SocketLimitTest` was run on a simulated
+network with a socket limit:
+
+| Part removed | Result |
+|---|---|
+| The sweep | With 10 sockets and 30 applications in turn, a commit misses its limit of 1 s |
+| A new attempt 50 ms after a sweep, before the server counts as down | 12 and 7 redirected slices with 10 and 15 sockets, instead of 0. With 6 and 7, blocks move to a spare. |
+| An open read keeps the connections on which it has located blocks | A read whose consumer paused loses its connection and stalls |
+| A server that lacks only a socket must answer again before a loss is reported | A false `DataLossException` after blocks moved to a server that had answered before the sweep |
+| A watched link is not idle | No test fails, because its pings count as requests. The condition stays for a delayed loop. |
+
+The first definition of idle, unwatched and without a recent call, was wrong: readers use no watch.
+
+The sweep does not help if the connections of the last 1.5 s exceed the limit. With 6 sockets, the same test saves 16
+slices on one disk only, and with 7 it redirects 11. A wait report also counts as a request, and follows up to 1 s
+after the work.

@@ -3,6 +3,7 @@ package io.faro.testing.support;
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.FailedStream;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.StreamHandler;
 import io.netty.buffer.ByteBuf;
@@ -89,9 +90,16 @@ public final class SimulatedNetwork {
   public final class Host implements Network {
     private final SimulatedProcess process;
     private final CountingAllocator allocator = new CountingAllocator();
+    private int socketLimit = Integer.MAX_VALUE;
+    private int socketCount;
 
     private Host(SimulatedProcess process) {
       this.process = process;
+    }
+
+    /** Makes {@link #connect} fail while this host has {@code socketLimit} open streams. */
+    public void setSocketLimit(int socketLimit) {
+      this.socketLimit = socketLimit;
     }
 
     /** Returns the bytes of the buffers that were allocated and not released. */
@@ -101,7 +109,12 @@ public final class SimulatedNetwork {
 
     @Override
     public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
-      if (process.isAlive()) {
+      if (socketCount >= socketLimit) {
+        ByteStream stream = new FailedStream(process.newEventLoop("io"), address);
+        stream
+            .getLoop()
+            .execute(() -> handlerFactory.apply(stream).onClosed("cannot create a socket"));
+      } else if (process.isAlive()) {
         Stream stream = new Stream(this, address.host(), handlerFactory);
         stream.transmit(() -> accept(address, stream));
       }
@@ -170,6 +183,7 @@ public final class SimulatedNetwork {
       this.peerName = peerName;
       this.loop = host.process.newEventLoop("io");
       openStreams.add(this);
+      host.socketCount++;
       loop.execute(() -> handler = handlerFactory.apply(this));
     }
 
@@ -217,6 +231,7 @@ public final class SimulatedNetwork {
           });
       closed = true;
       openStreams.remove(this);
+      host.socketCount--;
       loop.execute(() -> Objects.requireNonNull(handler).onClosed(reason));
     }
 

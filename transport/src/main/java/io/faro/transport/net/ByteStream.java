@@ -10,6 +10,11 @@ public interface ByteStream {
 
   String getRemoteAddress();
 
+  /** Returns false if this process could not create the socket, as at its limit of open files. */
+  default boolean hasSocket() {
+    return true;
+  }
+
   /**
    * Sends and releases {@code buffers}. The future completes normally once they are released,
    * whether or not they were sent.

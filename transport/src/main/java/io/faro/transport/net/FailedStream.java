@@ -6,7 +6,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.concurrent.CompletableFuture;
 
 /** The stream of a connection that got no socket. It is closed from the start. */
-record FailedStream(EventLoop loop, Address address) implements ByteStream {
+public record FailedStream(EventLoop loop, Address address) implements ByteStream {
   @Override
   public EventLoop getLoop() {
     return loop;
@@ -15,6 +15,11 @@ record FailedStream(EventLoop loop, Address address) implements ByteStream {
   @Override
   public String getRemoteAddress() {
     return address.toString();
+  }
+
+  @Override
+  public boolean hasSocket() {
+    return false;
   }
 
   @Override

@@ -35,6 +35,11 @@ public abstract class ForwardingConnection implements ByteStream, StreamHandler 
   }
 
   @Override
+  public boolean hasSocket() {
+    return stream.hasSocket();
+  }
+
+  @Override
   public CompletableFuture<Void> write(ByteBuf... buffers) {
     return stream.write(buffers);
   }

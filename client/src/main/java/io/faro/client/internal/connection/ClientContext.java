@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What the parts of one client share. */
 public record ClientContext(
     Platform platform,
-    Network network,
+    ReclaimingNetwork network,
     EventLoop loop,
     ClientSettings settings,
     ClientListener listener,
@@ -29,7 +29,7 @@ public record ClientContext(
     long originNanos = platform.getNanoTime() - Duration.ofDays(2).toNanos();
     return new ClientContext(
         platform,
-        network,
+        new ReclaimingNetwork(platform, network, loop, originNanos),
         loop,
         settings,
         listener,

@@ -68,6 +68,8 @@ public final class ServerLink {
   private Set<Integer> relayedSilentIds = Set.of();
   private boolean disksFull;
   private boolean credentialRefused;
+  private boolean lacksSocket;
+  private int readerCount;
   private boolean probing;
   private boolean closed;
   private String lastProblem = "has not answered";
@@ -136,6 +138,11 @@ public final class ServerLink {
 
   public boolean hasFullDisks() {
     return state == State.DRAINING && disksFull;
+  }
+
+  /** Returns whether the server may be disconnected only because this process lacks sockets. */
+  public boolean lacksSocket() {
+    return lacksSocket;
   }
 
   public boolean isResponsive() {
@@ -222,8 +229,12 @@ public final class ServerLink {
     probeStartNanos = context.getNanos();
     if (getConnection() != null) {
       requestPhase();
-      return;
+    } else {
+      openConnection();
     }
+  }
+
+  private void openConnection() {
     int probeGeneration = generation;
     Notification.Listener listener =
         Methods.PHASE_CHANGED.newListener(
@@ -235,12 +246,30 @@ public final class ServerLink {
             if (opened != null) {
               opened.close();
             }
-          } else if (failure != null) {
-            failProbe(RpcException.from(failure));
-          } else {
+          } else if (failure == null) {
             onConnected(opened);
+          } else if (context.network().isReclaiming()) {
+            // A failed probe would divert requests to spares, which need further sockets.
+            context.loop().schedule(CONNECT_WAIT, () -> retryConnection(probeGeneration));
+          } else {
+            failProbe(RpcException.from(failure));
           }
         });
+  }
+
+  private void retryConnection(int probeGeneration) {
+    if (probeGeneration == generation) {
+      openConnection();
+    }
+  }
+
+  /** Keeps the connection from being reclaimed until {@link #removeReader}. */
+  public void addReader() {
+    readerCount++;
+  }
+
+  public void removeReader() {
+    readerCount--;
   }
 
   /** Makes readers prefer other servers for a while. */
@@ -301,6 +330,22 @@ public final class ServerLink {
     }
   }
 
+  /** A slice watches every server that has one of its copies, until the slice is saved. */
+  boolean isIdle() {
+    return watches.isEmpty()
+        && readerCount == 0
+        && !calls.hasPendingCall()
+        && context.hasElapsed(calls.getLastResponseNanos(), RpcConnection.SILENCE_TIMEOUT);
+  }
+
+  /** Closes the connection of an idle link. The state changes at once, so no call can race it. */
+  void reclaimConnection() {
+    closeConnection();
+    lacksSocket = true;
+    evidenceNanos = 0;
+    setState(state == State.UP ? State.CONNECTING : State.DOWN, "disconnected to free a socket");
+  }
+
   void close() {
     closed = true;
     closeConnection();
@@ -335,6 +380,7 @@ public final class ServerLink {
     if (connection != null) {
       connection.close();
       connection = null;
+      context.network().removeConnectedLink(this);
     }
   }
 
@@ -348,6 +394,7 @@ public final class ServerLink {
       return;
     }
     connection = opened;
+    context.network().addConnectedLink(this);
     relayedSilentIds = Set.of();
     credentialRefused = false;
     opened
@@ -363,6 +410,7 @@ public final class ServerLink {
         Empty.getDefaultInstance(),
         notice -> {
           if (probeGeneration == generation) {
+            lacksSocket = false;
             setPhase(notice);
             finishProbe();
             notifyWatches();
@@ -380,6 +428,7 @@ public final class ServerLink {
     if (isRechecking()) {
       notifyWatches();
     }
+    lacksSocket = context.network().hasRecentSocketFailure();
     credentialRefused = failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
     setState(State.DOWN, String.valueOf(failure.getMessage()));
     finishProbe();
@@ -421,6 +470,7 @@ public final class ServerLink {
   private void onClosed(RpcConnection closedConnection, RpcException cause) {
     if (closedConnection == connection) {
       connection = null;
+      context.network().removeConnectedLink(this);
       evidenceNanos = 0;
       boolean idle = state == State.UP && !calls.hasPendingCall() && watches.isEmpty();
       setState(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));

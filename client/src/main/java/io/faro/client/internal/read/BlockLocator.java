@@ -15,7 +15,9 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +67,10 @@ final class BlockLocator implements LocateCall.Listener {
   private final Runnable serverObserver = this::advanceSearch;
   private final SearchHistory history;
   private final boolean replicated;
+
+  /** The servers from which the read may still fetch located blocks. */
+  private final Set<ServerLink> sourceLinks = new LinkedHashSet<>();
+
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
   private ClusterMap passClusterMap;
@@ -172,6 +178,8 @@ final class BlockLocator implements LocateCall.Listener {
 
   void close() {
     closed = true;
+    sourceLinks.forEach(ServerLink::removeReader);
+    sourceLinks.clear();
     stopSearch();
   }
 
@@ -181,6 +189,9 @@ final class BlockLocator implements LocateCall.Listener {
     long latencyNanos = context.getNanos() - call.startNanos;
     boolean isFast = hedging.isFast(latencyNanos);
     boolean refundsHedge = isFast || blocks.getByteCount() == 0;
+    if (ranges.size() > 0 && sourceLinks.add(call.link)) {
+      call.link.addReader();
+    }
     inlineBlocks.add(blocks);
     rejections.addAcceptedRanges(call.link.getServerId(), ranges);
     targets = null;

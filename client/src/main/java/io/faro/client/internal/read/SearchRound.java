@@ -179,9 +179,12 @@ final class SearchRound {
         answer == null ? 0 : Hashing.combine(target.hash, link.getServerId()));
   }
 
-  /** Returns whether the search depends on {@code link}: an older answer of it still counts. */
+  /**
+   * Returns whether the search depends on {@code link}. An older answer of it still counts, unless
+   * the server may be running and have received a repaired copy since.
+   */
   private boolean recordUnavailable(SearchTarget target, ServerLink link) {
-    if (history.hasResponded(target, link)) {
+    if (history.hasResponded(target, link) && !link.lacksSocket()) {
       return false;
     }
     unavailableServer = unavailableServer == null ? link : unavailableServer;
