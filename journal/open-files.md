@@ -51,3 +51,14 @@ The first definition of idle, unwatched and without a recent call, was wrong: re
 The sweep does not help if the connections of the last 1.5 s exceed the limit. With 6 sockets, the same test saves 16
 slices on one disk only, and with 7 it redirects 11. A wait report also counts as a request, and follows up to 1 s
 after the work.
+
+With real descriptors, old and new ran once, side by side on 8 pinned cores each of a busy machine:
+`ulimit -n 1200; bin/faro-bench upgrade --servers 10 --applications-per-server 15 --period 30s`.
+
+| Client | Result |
+|---|---|
+| Old | Stopped after 330 s without a report, and still at its limit |
+| New | 584 jobs, none failed or wrong. Upgrade 36 s, longest write redirect 0.66 s, longest read wait 0.36 s. The added delay's p99 of 0.66 s misses its target of 0.5 s; that of the noise was 1.46 s. |
+
+This does not compare job delays. The supervisors run in the load generator's process, and in the old run one of them
+had no descriptor to restart its server.
