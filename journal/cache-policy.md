@@ -270,3 +270,14 @@ So 13% more CPU time doubles the run queues. One part is the [group plans](group
 
 The combination removed most of the difference, but none of it was adopted, because the upgrade with a read delay matters more. Larger groups probably concentrate a job's cache
 misses on fewer disks; G and W were not separated there. W alone gained no more than the noise, for a longer outage. Branch `plain-upgrade-variants` has one commit for each.
+
+## Further runs of the published rows
+
+Each had 8 cores.
+
+| Run | Commit | Added p99; maximum, s | Remark |
+|---|---|---|---|
+| Reboots, seed 1 | `7ade25d` | 1.1; 18 | The host took 28% of the CPU time. |
+| Read delay of 300 s, seed 3 | `7ade25d` | 4.6; 13 | Invalid: the machine had 24 GB of disk instead of 30, and 202 jobs failed with `OutOfSpaceException`. |
+| The same | `a39fe7c` | 0.74; 8.8 | A load at nice 19 shared the cores during the reference. The p99 over each job's best time was 1.5 s. |
+| 2.0 MB/s, seed 1 | 0.1.0 | No result | Stopped 10 minutes after its last wave. Its jobs had not ended, and it stored 51 GB. |

@@ -62,3 +62,6 @@ With real descriptors, old and new ran once, side by side on 8 pinned cores each
 
 This does not compare job delays. The supervisors run in the load generator's process, and in the old run one of them
 had no descriptor to restart its server.
+
+At `a8ceb35`, `split-storm --seed 610942` finished three times of three on 8 cores of a busy machine, with redirects of 1.9, 0.75 and 0.70 s and 3 servers for a group.
+It had collapsed in two of nine earlier runs, so three do not show that it is fixed.

@@ -343,7 +343,7 @@ In both, each Java shard had 150 applications in one process, whose limit was 20
 | Failed Java jobs | 1,150 in the 4 shards that ended in time | 229 of 12,907 |
 | Added p99 of all shards | No figure | 50 s |
 | Longest redirect; read wait | 53 s; 121 s in those 4 shards | 177 s; 123 s |
-| Recorded load | 1,525 jobs, started during the first 12 waves; no violation | 928 jobs on one saturated core; 406 failed |
+| Recorded load | 1,525 jobs, started during the first 13 waves; no violation | 928 jobs on one saturated core; 406 failed |
 | Wrong answers, recomputed maps | 0 | 0 |
 
 Each failure that was examined was a read that could not open a socket for 120 s. A Spark driver has one connection to each server, so none came near the limit.
@@ -379,3 +379,6 @@ Smaller findings:
 **Not shown for 0.2.0:** a clean upgrade, a restart or the faults at 400 servers, and any run on 1,000 machines. For a repeat, give each coordinator 4 cores, the recorded load
 at least 2, and each Java process at most 50 applications. Replace machines whose CPU steal is above 20%, and give the wide shuffle separate executors.
 Six servers to a machine started in 3 minutes, against 11 for 400 machines.
+
+A restart of 40 servers under Spark at `0d25cbb` started its last wave after 411 s. Its machines were released before the jobs ended, because the wait had been sized for the
+122 s of `90e3337`, so it has no delay figure. The drivers had logged only the planned failures. Why its waves took 22 s instead of 6 s was not traced; those on 20 servers take as long.
