@@ -65,3 +65,6 @@ had no descriptor to restart its server.
 
 At `a8ceb35`, `split-storm --seed 610942` finished three times of three on 8 cores of a busy machine, with redirects of 1.9, 0.75 and 0.70 s and 3 servers for a group.
 It had collapsed in two of nine earlier runs, so three do not show that it is fixed.
+
+The change made `FileDescriptorExhaustionIT` fail its own precondition in 15 of 32 runs: the read finished while all descriptors should have been taken, because the writing
+client in the same process had idle connections to reclaim. That client is now closed before the read, with the same checks and limits, and 32 of 32 runs pass.

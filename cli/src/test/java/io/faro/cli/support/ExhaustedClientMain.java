@@ -31,9 +31,12 @@ public final class ExhaustedClientMain {
     Logging.configure(Level.INFO);
     Map<String, String> properties = PropertiesFiles.read(Path.of(args[0]));
     // Each application has its own client, which has no connection to a server yet.
-    try (TestApplication writer = new TestApplication(properties, "writer");
-        TestApplication reader = new TestApplication(properties, "reader")) {
-      TestApplication.Shuffle shuffle = runThroughExhaustion(writer::writeShuffle);
+    try (TestApplication reader = new TestApplication(properties, "reader")) {
+      TestApplication.Shuffle shuffle;
+      // An open writing client could reclaim its idle connections, and so free descriptors.
+      try (TestApplication writer = new TestApplication(properties, "writer")) {
+        shuffle = runThroughExhaustion(() -> writer.writeShuffleOf(reader));
+      }
       runThroughExhaustion(
           () -> {
             reader.verifyShuffle(shuffle);

@@ -84,9 +84,18 @@ public final class TestApplication implements AutoCloseable {
 
   /** Writes {@code streamBytes} from each of 3 maps to each of 24 partitions. */
   public Shuffle writeShuffle(int streamBytes) throws IOException {
-    int shuffleId = nextShuffleId.getAndIncrement();
+    return writeShuffleOf(this, streamBytes);
+  }
+
+  /** Writes a shuffle that belongs to {@code owner}, through this application's client. */
+  public Shuffle writeShuffleOf(TestApplication owner) throws IOException {
+    return writeShuffleOf(owner, STREAM_BYTES);
+  }
+
+  private Shuffle writeShuffleOf(TestApplication owner, int streamBytes) throws IOException {
+    int shuffleId = owner.nextShuffleId.getAndIncrement();
     ShuffleHandle handle =
-        application.registerShuffle(
+        owner.application.registerShuffle(
             new ShuffleSpec(shuffleId, PARTITION_COUNT, ESTIMATED_BYTES, durability));
     CommitRegistry commits = new CommitRegistry(MAP_COUNT, PARTITION_COUNT);
     for (int mapIndex = 0; mapIndex < MAP_COUNT; mapIndex++) {
