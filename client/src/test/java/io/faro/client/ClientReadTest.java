@@ -116,6 +116,25 @@ class ClientReadTest extends ClientTestBase {
   }
 
   @Test
+  void reportsNoLossWhileARepeatedQueryIsPending() {
+    startCluster(3, Durability.DISK);
+    commitAttempt(0, 500);
+    getServer(1).holdsReads = true;
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(10));
+    assertThat(getServer(3).locateCount).isPositive();
+
+    getServer(3).holdsReads = true;
+    getServer(3).blocks.addAll(getServer(1).blocks);
+    getServer(1).blocks.clear();
+    getServer(1).releaseHeldAnswers();
+    scheduler.runFor(Duration.ofSeconds(3));
+    getServer(3).releaseHeldAnswers();
+
+    assertComplete(read, Duration.ofSeconds(2));
+  }
+
+  @Test
   void followsAServerToItsNewAddress() {
     startCluster(4, Durability.DISK);
     commitAttempt(0, 1500);

@@ -250,6 +250,7 @@ public final class ServerLink {
             onConnected(opened);
           } else if (context.network().isReclaiming()) {
             // A failed probe would divert requests to spares, which need further sockets.
+            lacksSocket = true;
             context.loop().schedule(CONNECT_WAIT, () -> retryConnection(probeGeneration));
           } else {
             failProbe(RpcException.from(failure));

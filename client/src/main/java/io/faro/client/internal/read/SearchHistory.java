@@ -77,9 +77,13 @@ final class SearchHistory {
     return answer != null && answer.epoch >= minValidEpoch ? answer : null;
   }
 
+  boolean hasPendingCall(ServerLink link) {
+    return pendingCalls.stream().anyMatch(call -> call.link == link);
+  }
+
   /** Returns whether a request to the server is pending or has just failed. */
   boolean isSuspended(ServerLink link) {
-    return pendingCalls.stream().anyMatch(call -> call.link == link)
+    return hasPendingCall(link)
         || !context.hasElapsed(
             failureNanosByServerId.getOrDefault(link.getServerId(), 0L), RETRY_DELAY);
   }

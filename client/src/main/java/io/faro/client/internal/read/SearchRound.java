@@ -184,7 +184,9 @@ final class SearchRound {
    * the server may be running and have received a repaired copy since.
    */
   private boolean recordUnavailable(SearchTarget target, ServerLink link) {
-    if (history.hasResponded(target, link) && !link.lacksSocket()) {
+    if (history.hasResponded(target, link)
+        && !link.lacksSocket()
+        && !history.hasPendingCall(link)) {
       return false;
     }
     unavailableServer = unavailableServer == null ? link : unavailableServer;
