@@ -281,3 +281,4 @@ Each had 8 cores.
 | Read delay of 300 s, seed 3 | `7ade25d` | 4.6; 13 | Invalid: the machine had 24 GB of disk instead of 30, and 202 jobs failed with `OutOfSpaceException`. |
 | The same | `a39fe7c` | 0.74; 8.8 | A load at nice 19 shared the cores during the reference. The p99 over each job's best time was 1.5 s. |
 | 2.0 MB/s, seed 1 | 0.1.0 | No result | Stopped 10 minutes after its last wave. Its jobs had not ended, and it stored 51 GB. |
+| Reboots, seed 1 | 0.1.0 | No result | A timeout of 46 minutes stopped it, 4 minutes after the start of its last wave. |

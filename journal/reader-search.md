@@ -34,3 +34,11 @@ stops asking 2 s after its first failure at that server.
 A server also used to omit the blocks of a failed disk silently, which turned a transient fault into a
 `DataLossException`. Its answer is now marked incomplete, and does not count towards a loss. The cost is
 that data on a disk that never recovers is reported only after `read.timeout`.
+
+## A false loss behind a slow second answer
+
+The second pass accepted the earlier answer of any server that could not be asked, which included one whose repeated query was pending for over 0.5 s. If the
+blocks had just moved there, the read reported a loss. An independent review found it, and `reportsNoLossWhileARepeatedQueryIsPending` reproduced it. The search now waits for that answer.
+
+The same review found one case that remains, and was not reproduced. A connection is closed to free a socket, and cannot be reopened for another reason. That server's
+earlier answer then counts, as it does for any server that is down.
