@@ -6,11 +6,7 @@ import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
-import io.faro.transport.Methods;
-import io.faro.transport.ProtoConversions;
-import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
@@ -189,30 +185,11 @@ class RepairTest extends ClusterFixture {
     assertThat(cluster.getStatus(1).underReplicatedBytes()).isZero();
   }
 
-  private ClusterMap getClusterMap() {
-    return ProtoConversions.decodeClusterMap(
-        cluster
-            .connect(1)
-            .call(Methods.GET_CLUSTER_MAP, ClusterMapRequest.getDefaultInstance())
-            .getMemberList());
-  }
-
   private PushResponse pushCopy(int serverId, int topologyHash) {
     TestClient client = cluster.connect(serverId);
     PushRequest.Builder request = client.newPush(REPLICATED_GROUP);
     request.getSlicesBuilder(0).setTopologyHash(topologyHash);
     return client.push(request, client.newBlock(1));
-  }
-
-  private void pushCopies(long attemptId, int... serverIds) {
-    for (int serverId : serverIds) {
-      cluster.connect(serverId).push(REPLICATED_GROUP, attemptId);
-    }
-  }
-
-  private void markDead(int serverId) {
-    cluster.crash(serverId);
-    coordinator.setStatus(serverId, Member.Status.DEAD);
   }
 
   private void waitUntilReplicated(int... serverIds) {

@@ -81,7 +81,12 @@ public final class ReadService {
             request.getCursor());
     ReadControl control =
         new ReadControl(request.getFailOnStall(), request.getMemoryOnly(), call::isCancelled);
-    if (request.getMaxRangeBytes() <= 0) {
+    if (request.getFlush() && !ApplicationTable.isFromApplication(call)) {
+      trackRead(
+          call,
+          progress.addRead(call.getSession(), false),
+          () -> locateAndFlush(call, query, control));
+    } else if (request.getMaxRangeBytes() <= 0) {
       servePerBlock(
           call,
           shuffle,
@@ -173,6 +178,27 @@ public final class ReadService {
 
   public long getReservedBytes() {
     return admission.getReservedBytes();
+  }
+
+  /** Flushes after the listing, because a block may arrive between an earlier flush and it. */
+  private CompletableFuture<Void> locateAndFlush(
+      Call<LocateRequest, LocateResponse> call, LocateQuery query, ReadControl control) {
+    int maxBytes = query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES;
+    return admission
+        .runStep(
+            newDemand(call, query.shuffle(), maxBytes, maxBytes, 0),
+            () -> store.locate(query, control))
+        .thenCompose(
+            page -> {
+              page.inlineBlocks().release();
+              LocateResponse response =
+                  toPerBlockReply(page).response().toBuilder().setFlushed(true).build();
+              CompletableFuture<Void> flushed =
+                  page.entries().size() == 0
+                      ? CompletableFuture.completedFuture(null)
+                      : store.flush(query.shuffle());
+              return flushed.thenRun(() -> call.respond(response));
+            });
   }
 
   private CompletableFuture<Void> locateInMemory(

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** The blocks of one index page that still lack copies, and the peers that have them. */
 final class CopyTracker {
@@ -48,13 +50,30 @@ final class CopyTracker {
 
   /** Returns those of {@code entries} whose blocks still lack copies. */
   BlockIndex filterIncomplete(BlockIndex entries) {
-    BlockIndex incomplete = new BlockIndex();
-    for (int index = 0; index < entries.size(); index++) {
-      if (holdersByBlock.containsKey(BlockId.of(entries, index))) {
-        incomplete.add(entries, index);
-      }
-    }
-    return incomplete;
+    return filterEntries(entries, index -> holdersByBlock.containsKey(BlockId.of(entries, index)));
+  }
+
+  /** Stops tracking the attempts up to {@code maxAttemptId}, which the driver has deleted. */
+  void removeAttemptsUpTo(long maxAttemptId) {
+    holdersByBlock.keySet().removeIf(block -> block.attemptId <= maxAttemptId);
+  }
+
+  /** Returns those of {@code entries} that have the highest attempt id. */
+  static BlockIndex filterLastAttempt(BlockIndex entries) {
+    long maxAttemptId =
+        IntStream.range(0, entries.size()).mapToLong(entries::getAttemptId).max().orElse(0);
+    return filterEntries(entries, index -> entries.getAttemptId(index) == maxAttemptId);
+  }
+
+  /** Returns those of {@code entries} that are not of {@code attemptId}. */
+  static BlockIndex excludeAttempt(BlockIndex entries, long attemptId) {
+    return filterEntries(entries, index -> entries.getAttemptId(index) != attemptId);
+  }
+
+  private static BlockIndex filterEntries(BlockIndex entries, IntPredicate filter) {
+    BlockIndex matches = new BlockIndex();
+    IntStream.range(0, entries.size()).filter(filter).forEach(index -> matches.add(entries, index));
+    return matches;
   }
 
   /** Records that {@code peer} lists {@code entries}. */

@@ -9,6 +9,7 @@ import io.faro.server.repair.RepairPolicy.Goal;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.StoredGroup;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
@@ -100,11 +101,17 @@ final class GroupCopier {
         peer ->
             tracker.isComplete()
                 ? CompletableFuture.completedFuture(null)
-                : step.apply(peer).exceptionallyAsync(this::recordProblem, context.loop));
+                : step.apply(peer)
+                    .exceptionallyAsync(failure -> recordProblem(failure, tracker), context.loop));
   }
 
-  private Void recordProblem(Throwable failure) {
-    lastProblem = RpcException.from(failure).getError().getMessage();
+  /** A peer may hear of an application's end several seconds before this server. */
+  private Void recordProblem(Throwable failure, CopyTracker tracker) {
+    RpcException problem = RpcException.from(failure);
+    if (problem.getCode() == ErrorCode.ERROR_CODE_APPLICATION_ENDED) {
+      tracker.removeAttemptsUpTo(Long.MAX_VALUE);
+    }
+    lastProblem = problem.getError().getMessage();
     return null;
   }
 
@@ -116,6 +123,7 @@ final class GroupCopier {
             peer,
             group,
             tracker.getIncompleteAttempts(),
+            goal.sync(),
             page -> pages.add(tracker.filterIncomplete(page)))
         .thenComposeAsync(
             ignored ->
@@ -135,29 +143,66 @@ final class GroupCopier {
             ignored ->
                 runInSequence(
                     tracker.listMissing(peer, context.batchBytes).iterator(),
-                    batch ->
-                        context
-                            .store
-                            .fetch(group.getShuffle(), batch)
-                            .thenComposeAsync(
-                                blocks -> pushBlocks(peer, blocks, tracker), context.loop)));
+                    batch -> pushUndeleted(peer, tracker.filterIncomplete(batch), tracker)));
   }
 
-  private CompletableFuture<Void> pushBlocks(Member peer, ByteBuf blocks, CopyTracker tracker) {
+  private CompletableFuture<Void> pushUndeleted(
+      Member peer, BlockIndex batch, CopyTracker tracker) {
+    return pushBatch(peer, batch, tracker)
+        .thenCompose(
+            accepted ->
+                accepted
+                    ? CompletableFuture.completedFuture(null)
+                    : pushDescending(peer, batch, tracker));
+  }
+
+  /** Pushes one attempt at a time. A deletion covers all attempts up to the first refused one. */
+  private CompletableFuture<Void> pushDescending(
+      Member peer, BlockIndex batch, CopyTracker tracker) {
+    if (batch.size() == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    BlockIndex lastAttempt = CopyTracker.filterLastAttempt(batch);
+    long attemptId = lastAttempt.getAttemptId(0);
+    return pushBatch(peer, lastAttempt, tracker)
+        .thenCompose(
+            accepted -> {
+              if (accepted) {
+                return pushDescending(peer, CopyTracker.excludeAttempt(batch, attemptId), tracker);
+              }
+              tracker.removeAttemptsUpTo(attemptId);
+              return CompletableFuture.completedFuture(null);
+            });
+  }
+
+  /** The result is false if {@code peer} has deleted an attempt of {@code batch}. */
+  private CompletableFuture<Boolean> pushBatch(Member peer, BlockIndex batch, CopyTracker tracker) {
+    return batch.size() == 0
+        ? CompletableFuture.completedFuture(true)
+        : context
+            .store
+            .fetch(group.getShuffle(), batch)
+            .thenComposeAsync(blocks -> pushBlocks(peer, blocks, tracker), context.loop);
+  }
+
+  private CompletableFuture<Boolean> pushBlocks(Member peer, ByteBuf blocks, CopyTracker tracker) {
     int byteCount = blocks.readableBytes();
     if (byteCount == 0) {
       blocks.release();
       lastProblem = "blocks were deleted or became unreadable";
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(true);
     }
     return context
         .throttle
         .acquire(byteCount)
         .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), topologyHash))
-        .thenRun(
-            () -> {
-              context.throttle.recordCopied(byteCount);
-              tracker.recordCopies(peer, blocks.nioBuffer());
+        .thenApply(
+            accepted -> {
+              if (accepted) {
+                context.throttle.recordCopied(byteCount);
+                tracker.recordCopies(peer, blocks.nioBuffer());
+              }
+              return accepted;
             })
         .whenComplete((ignored, failure) -> blocks.release());
   }

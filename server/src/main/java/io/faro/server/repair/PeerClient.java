@@ -45,9 +45,14 @@ final class PeerClient implements AutoCloseable {
 
   /**
    * Passes each page of the peer's blocks of {@code group} and {@code attempts} to {@code sink}.
+   * With {@code flush}, it omits the pages whose blocks the peer does not confirm to be on disk.
    */
   CompletableFuture<Void> listBlocks(
-      Member peer, StoredGroup group, AttemptSet attempts, Consumer<BlockIndex> sink) {
+      Member peer,
+      StoredGroup group,
+      AttemptSet attempts,
+      boolean flush,
+      Consumer<BlockIndex> sink) {
     LocateRequest request =
         LocateRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -55,6 +60,7 @@ final class PeerClient implements AutoCloseable {
             .addPartitionRanges(group.placement().startPartition())
             .addPartitionRanges(group.placement().endPartition())
             .setAttempts(ByteString.copyFrom(attempts.encode()))
+            .setFlush(flush)
             .build();
     return connectToPeer(peer).thenCompose(connection -> listPages(connection, request, sink));
   }
@@ -74,8 +80,11 @@ final class PeerClient implements AutoCloseable {
             loop);
   }
 
-  /** Stores {@code blocks} on {@code peer}. The caller keeps them until the future completes. */
-  CompletableFuture<Void> push(
+  /**
+   * Stores {@code blocks} on {@code peer}. The caller keeps them until the future completes. The
+   * result is false, and no block is stored, if the peer has deleted one of their attempts.
+   */
+  CompletableFuture<Boolean> push(
       Member peer, StoredGroup group, ByteBuf blocks, boolean sync, int topologyHash) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
@@ -103,12 +112,10 @@ final class PeerClient implements AutoCloseable {
                                 request.setCreditId(credit.getCreditId()).build(),
                                 blocks.retainedDuplicate(),
                                 REQUEST_TIMEOUT)))
-        .thenAcceptAsync(
+        .thenApplyAsync(
             reply -> {
               reply.payload().release();
-              if (reply.response().getDeletedSliceIndexesCount() > 0) {
-                throw newFailure(peer, "has deleted some of the attempts");
-              }
+              return reply.response().getDeletedSliceIndexesCount() == 0;
             },
             loop);
   }
@@ -124,7 +131,9 @@ final class PeerClient implements AutoCloseable {
         .call(Methods.LOCATE, request, REQUEST_TIMEOUT)
         .thenComposeAsync(
             page -> {
-              sink.accept(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+              if (page.getFlushed() || !request.getFlush()) {
+                sink.accept(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+              }
               return page.getNextCursor() <= request.getCursor()
                   ? CompletableFuture.completedFuture(null)
                   : listPages(

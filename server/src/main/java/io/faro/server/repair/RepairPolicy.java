@@ -20,6 +20,9 @@ final class RepairPolicy {
   static final int TARGET_COUNT = CandidateDepths.REPAIR_TARGETS;
   static final int WATCHED_COUNT = CandidateDepths.WATCHED;
 
+  /** Bounds the requests of a pass when a large fleet has no room. */
+  private static final int MAX_INTERIM_TARGETS = 3 * WATCHED_COUNT;
+
   /** What separates the two copies of a block. */
   enum Separation implements BiPredicate<Member, Member> {
     RACK_AND_DOMAIN,
@@ -91,28 +94,54 @@ final class RepairPolicy {
    */
   static Goal computeGoal(
       List<Member> watched, Member self, Durability durability, boolean leaving) {
+    return computeGoal(watched, self, durability, leaving, TARGET_COUNT);
+  }
+
+  /** As {@link #computeGoal}, with every watched candidate, for when the first ones refuse. */
+  static Goal computeWidestGoal(
+      List<Member> watched, Member self, Durability durability, boolean leaving) {
+    return computeGoal(watched, self, durability, leaving, watched.size());
+  }
+
+  /**
+   * Returns a second copy in any other domain. It protects a block from one more failure while the
+   * watched candidates, or those of the other racks, refuse it. It does not end the repair.
+   */
+  static Goal computeInterimGoal(List<Member> order, Member self) {
+    List<Member> peers =
+        order.stream()
+            .filter(member -> isLive(member) && Separation.DOMAIN.test(self, member))
+            .limit(MAX_INTERIM_TARGETS)
+            .toList();
+    return new Goal(peers, 1, false, Separation.DOMAIN);
+  }
+
+  private static Goal computeGoal(
+      List<Member> watched, Member self, Durability durability, boolean leaving, int targetCount) {
     List<Member> peers =
         watched.stream()
             .filter(member -> isLive(member) && member.serverId() != self.serverId())
             .toList();
     if (durability == Durability.DISK) {
-      return new Goal(limitTargets(peers), leaving ? 1 : 0, true, Separation.DOMAIN);
+      return new Goal(limitTargets(peers, targetCount), leaving ? 1 : 0, true, Separation.DOMAIN);
     }
     boolean ownCopyCounts = !leaving && containsServer(watched, self.serverId());
     Separation separation = selectSeparation(ownCopyCounts ? watched : peers);
     List<Member> partners = separation.listPartners(self, peers);
     List<Member> pairedPeers = separation.listPaired(peers);
     if (ownCopyCounts && (!partners.isEmpty() || pairedPeers.isEmpty())) {
-      return new Goal(limitTargets(partners), 1, false, separation);
+      return new Goal(limitTargets(partners, targetCount), 1, false, separation);
     }
     if (pairedPeers.isEmpty()) {
-      return new Goal(limitTargets(peers), 1, true, separation);
+      return new Goal(limitTargets(peers, targetCount), 1, true, separation);
     }
     // The leading peers may all be in one rack.
     Stream<Member> partnersOfFirst =
         separation.listPartners(pairedPeers.get(0), peers).stream().limit(TARGET_COUNT / 2);
     return new Goal(
-        Stream.concat(limitTargets(pairedPeers).stream(), partnersOfFirst).distinct().toList(),
+        Stream.concat(limitTargets(pairedPeers, targetCount).stream(), partnersOfFirst)
+            .distinct()
+            .toList(),
         2,
         false,
         separation);
@@ -136,7 +165,7 @@ final class RepairPolicy {
     return member.status() == Member.Status.DEAD;
   }
 
-  private static List<Member> limitTargets(List<Member> members) {
-    return members.stream().limit(TARGET_COUNT).toList();
+  private static List<Member> limitTargets(List<Member> members, int targetCount) {
+    return members.stream().limit(targetCount).toList();
   }
 }

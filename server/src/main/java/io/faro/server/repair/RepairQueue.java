@@ -16,9 +16,12 @@ final class RepairQueue {
   record Key(long applicationId, GroupPlacement placement) {}
 
   /** One pass over a group. It settles the group only if no invalidation follows its start. */
-  record Pass(StoredGroup group, long invalidationCount) {}
+  record Pass(StoredGroup group, long invalidationCount, long entryId) {}
 
   private static final class Entry {
+    /** Differs between a deleted group and one that is written again with the same key. */
+    final long id;
+
     StoredGroup group;
     boolean watched;
     boolean pending;
@@ -36,7 +39,8 @@ final class RepairQueue {
     /** The group version that includes the last append whose other copy may be misplaced. */
     long misplacedVersion = -1;
 
-    Entry(StoredGroup group) {
+    Entry(long id, StoredGroup group) {
+      this.id = id;
       this.group = group;
     }
   }
@@ -48,6 +52,7 @@ final class RepairQueue {
   private boolean leaving;
   private long pendingBytes;
   private long backlogBytes;
+  private long lastEntryId;
 
   /**
    * Creates a queue.
@@ -74,7 +79,7 @@ final class RepairQueue {
     for (StoredGroup group : groups) {
       Key key = toKey(group);
       Entry known = previousEntries.get(key);
-      Entry entry = known == null ? new Entry(group) : known;
+      Entry entry = known == null ? new Entry(++lastEntryId, group) : known;
       entry.group = group;
       entries.put(key, entry);
       boolean replicated = group.placement().durability() == Durability.REPLICATED;
@@ -143,12 +148,12 @@ final class RepairQueue {
     Entry entry = runnableEntries.values().iterator().next();
     runnableEntries.remove(toKey(entry.group));
     entry.busy = true;
-    return new Pass(entry.group, entry.invalidationCount);
+    return new Pass(entry.group, entry.invalidationCount, entry.id);
   }
 
   /** Records that {@code pass} met its goal. */
   void finishPass(Pass pass) {
-    Entry entry = entries.get(toKey(pass.group));
+    Entry entry = findEntry(pass);
     if (entry != null && entry.busy && entry.invalidationCount == pass.invalidationCount) {
       entry.copiedVersion = pass.group.version();
       setBacklogged(entry, false);
@@ -162,7 +167,7 @@ final class RepairQueue {
 
   /** Records that {@code pass} missed its goal. Its group is not offered until it is released. */
   void failPass(Pass pass) {
-    Entry entry = entries.get(toKey(pass.group));
+    Entry entry = findEntry(pass);
     if (entry != null && entry.busy) {
       setBacklogged(entry, true);
     }
@@ -170,7 +175,7 @@ final class RepairQueue {
 
   /** Offers the group of {@code pass} again if it is still pending. */
   void releasePass(Pass pass) {
-    Entry entry = entries.get(toKey(pass.group));
+    Entry entry = findEntry(pass);
     if (entry != null) {
       entry.busy = false;
       if (entry.pending) {
@@ -187,6 +192,11 @@ final class RepairQueue {
   /** Returns the pending bytes that are not only due to recent appends. */
   long getBacklogBytes() {
     return backlogBytes;
+  }
+
+  private @Nullable Entry findEntry(Pass pass) {
+    Entry entry = entries.get(toKey(pass.group));
+    return entry != null && entry.id == pass.entryId ? entry : null;
   }
 
   private void setBacklogged(Entry entry, boolean backlogged) {

@@ -11,10 +11,10 @@ import io.faro.storage.StoredGroup;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
@@ -66,6 +66,9 @@ public final class RepairService implements AutoCloseable {
 
   /** The groups that got a slice with another topology hash after the last scan. Its own lock. */
   private final Set<RepairQueue.Key> misplacedGroups = new LinkedHashSet<>();
+
+  /** They become backlog after the next scan, unless a deletion of their group failed them. */
+  private final List<Pass> failedPasses = new ArrayList<>();
 
   private volatile Progress progress;
   private volatile int serverId;
@@ -193,6 +196,8 @@ public final class RepairService implements AutoCloseable {
         .distinct()
         .forEach(store::flush);
     misplacedKeys.forEach(queue::markMisplaced);
+    failedPasses.forEach(queue::failPass);
+    failedPasses.clear();
     publishProgress();
     if (scannedBytes > 0 && unscannedBytes.addAndGet(-scannedBytes) + progress.pendingBytes == 0) {
       onSettled.run();
@@ -225,23 +230,10 @@ public final class RepairService implements AutoCloseable {
         return;
       }
       runningPassCount++;
-      copyGroup(pass.group(), self)
+      new GroupRepair(context, pass.group(), clusterMap, self, leaving)
+          .run()
           .whenCompleteAsync((ignored, failure) -> finishPass(pass, failure), loop);
     }
-  }
-
-  private CompletableFuture<Void> copyGroup(StoredGroup group, Member self) {
-    List<Member> watched = MapChange.listWatched(group, clusterMap);
-    RepairPolicy.Goal goal =
-        RepairPolicy.computeGoal(watched, self, group.placement().durability(), leaving);
-    int topologyHash =
-        RepairPolicy.countsTemporaryCandidate(watched, self, goal)
-            ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
-            : clusterMap.getTopologyHash();
-    return goal.copyCount() > 0 && goal.peers().isEmpty()
-        ? CompletableFuture.failedFuture(
-            new IllegalArgumentException("no live server in another domain"))
-        : new GroupCopier(context, group, goal, leaving, topologyHash).run();
   }
 
   private void finishPass(Pass pass, @Nullable Throwable failure) {
@@ -250,7 +242,8 @@ public final class RepairService implements AutoCloseable {
       store.clearSingleCopy(pass.group());
       queue.finishPass(pass);
     } else {
-      queue.failPass(pass);
+      failedPasses.add(pass);
+      scheduleScan();
       logFailure(pass.group(), failure);
       loop.schedule(
           RETRY_DELAY,

@@ -130,6 +130,22 @@ class RepairQueueTest {
   }
 
   @Test
+  void passOfADeletedGroupDoesNotSettleItsSuccessor() {
+    queue.update(List.of(GROUP), newMap(2), 1, false);
+    Pass deletedPass = queue.startPass();
+    queue.update(List.of(), newMap(2), 1, false);
+    queue.update(List.of(newGroup(2)), newMap(2, 3), 1, false);
+    Pass pass = queue.startPass();
+
+    queue.finishPass(deletedPass);
+
+    assertThat(queue.getPendingBytes()).isPositive();
+    assertThat(queue.startPass()).isNull();
+    queue.finishPass(pass);
+    assertThat(queue.getPendingBytes()).isZero();
+  }
+
+  @Test
   void leavingServerCopiesWhatWasAppendedDuringAPass() {
     queue.update(List.of(GROUP), MAP, 1, true);
     Pass firstPass = queue.startPass();

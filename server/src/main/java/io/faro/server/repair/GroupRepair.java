@@ -1,0 +1,78 @@
+package io.faro.server.repair;
+
+import io.faro.core.Durability;
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.storage.StoredGroup;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Tries the goals of one group, from the preferred targets to any. Confined to the repair loop. */
+final class GroupRepair {
+  private final GroupCopier.Context context;
+  private final StoredGroup group;
+  private final ClusterMap map;
+  private final Member self;
+  private final boolean leaving;
+  private final Durability durability;
+  private final List<Member> order;
+  private final List<Member> watched;
+
+  GroupRepair(
+      GroupCopier.Context context,
+      StoredGroup group,
+      ClusterMap map,
+      Member self,
+      boolean leaving) {
+    this.context = context;
+    this.group = group;
+    this.map = map;
+    this.self = self;
+    this.leaving = leaving;
+    this.durability = group.placement().durability();
+    this.order = CandidateOrder.compute(group.applicationId(), group.placement(), map);
+    this.watched = RepairPolicy.listWatched(order);
+  }
+
+  /** Completes when every block that the store had at the start has its copies. */
+  CompletableFuture<Void> run() {
+    Goal goal = RepairPolicy.computeGoal(watched, self, durability, leaving);
+    Goal widestGoal = RepairPolicy.computeWidestGoal(watched, self, durability, leaving);
+    return copyGroup(goal)
+        .exceptionallyComposeAsync(
+            failure ->
+                widestGoal.equals(goal)
+                    ? CompletableFuture.failedFuture(failure)
+                    : copyGroup(widestGoal),
+            context.loop())
+        .exceptionallyComposeAsync(
+            failure ->
+                addInterimCopy(widestGoal)
+                    .exceptionally(interimFailure -> null)
+                    .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
+            context.loop());
+  }
+
+  /** The other goals accept any watched candidate for a first copy. */
+  private CompletableFuture<Void> addInterimCopy(Goal missedGoal) {
+    Goal goal = RepairPolicy.computeInterimGoal(order, self);
+    return missedGoal.copyCount() != 1
+            || missedGoal.sync()
+            || missedGoal.peers().containsAll(goal.peers())
+        ? CompletableFuture.completedFuture(null)
+        : copyGroup(goal);
+  }
+
+  private CompletableFuture<Void> copyGroup(Goal goal) {
+    int topologyHash =
+        RepairPolicy.countsTemporaryCandidate(watched, self, goal)
+            ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
+            : map.getTopologyHash();
+    return goal.copyCount() > 0 && goal.peers().isEmpty()
+        ? CompletableFuture.failedFuture(
+            new IllegalArgumentException("no live server in another domain"))
+        : new GroupCopier(context, group, goal, leaving, topologyHash).run();
+  }
+}

@@ -1,0 +1,120 @@
+package io.faro.server;
+
+import static io.faro.server.TestCluster.APPLICATION_ID;
+import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.placement.CandidateOrder;
+import io.faro.core.placement.Member;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.ShuffleDeletion;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Which peers a repair uses, and which of their answers it relies on. */
+class RepairTargetTest extends ClusterFixture {
+  @Test
+  void decommissionCountsTheLastCopyOnlyOnDisk() {
+    cluster.startServers(2);
+    pushCopies(1, 1, 2);
+
+    coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+
+    assertThat(cluster.getStatus(2).requestCounts().get("push")).as("no duplicate").isOne();
+    assertSurvivesCrash(2);
+  }
+
+  @Test
+  void failedFlushCountsTheLastCopyOnlyOnDisk() {
+    cluster.startServers(2);
+    pushCopies(1, 1, 2);
+    cluster.getFiles(1).setFailing(true);
+
+    cluster.stop(1);
+
+    assertSurvivesCrash(2);
+  }
+
+  @Test
+  void copiesPastTheFirstTargetsIfTheyRefuse() {
+    cluster.startServers(9);
+    List<Integer> order = listCandidateIds();
+    pushCopies(1, 1, 2);
+    order.subList(2, 8).forEach(cluster::stop);
+
+    markDead(2);
+
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+    assertThat(cluster.connect(order.get(8)).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
+  void copiesWithinItsRackAndStaysPendingWhileTheOtherRackRefuses() {
+    cluster.startServers(4);
+    for (int serverId = 1; serverId <= 4; serverId++) {
+      coordinator.setRack(serverId, 1 + serverId % 2);
+    }
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+    pushCopies(1, 1, 2);
+    cluster.stop(4);
+
+    markDead(2);
+
+    TestClient client = cluster.connect(3);
+    waitUntil(() -> client.readAttempts().contains(1L));
+    assertThat(cluster.getStatus(1).underReplicatedBytes()).isPositive();
+    cluster.start(4);
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+    assertThat(cluster.connect(4).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
+  void attemptsThatAPeerHasDeletedNeedNoCopy() {
+    cluster.startServers(3);
+    for (long attemptId = 1; attemptId <= 3; attemptId++) {
+      pushCopies(attemptId, 1, 2);
+    }
+    pushCopies(0, 3);
+    coordinator.setOrders(
+        3,
+        HeartbeatResponse.newBuilder()
+            .addDeletions(
+                ShuffleDeletion.newBuilder()
+                    .setApplicationId(APPLICATION_ID)
+                    .setBelowAttemptId(3)));
+    waitUntil(() -> cluster.getStatus(3).storage().storedBytes() == 0);
+
+    markDead(2);
+
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+    assertThat(cluster.connect(3).readAttempts()).containsExactly(3L);
+  }
+
+  @Test
+  void applicationThatHasEndedOnAPeerNeedsNoCopy() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2, 3);
+    coordinator.setOrders(3, HeartbeatResponse.newBuilder().addEndedApplicationIds(APPLICATION_ID));
+    waitUntil(() -> cluster.getStatus(3).storage().storedBytes() == 0);
+
+    markDead(2);
+
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+    assertThat(cluster.getStatus(3).storage().storedBytes()).isZero();
+  }
+
+  private List<Integer> listCandidateIds() {
+    return CandidateOrder.compute(APPLICATION_ID, REPLICATED_GROUP, getClusterMap()).stream()
+        .map(Member::serverId)
+        .toList();
+  }
+
+  private void assertSurvivesCrash(int serverId) {
+    cluster.crash(serverId);
+    coordinator.setMapWithheld(true);
+    cluster.start(serverId);
+    assertThat(cluster.connect(serverId).readAttempts()).containsExactly(1L);
+  }
+}
