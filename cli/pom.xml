@@ -74,6 +74,24 @@
   <build>
     <plugins>
       <plugin>
+        <!-- The jars of lib, for the check before an upgrade. -->
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>build-classpath</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <prefix>.</prefix>
+              <stripVersion>true</stripVersion>
+              <outputFile>${project.build.outputDirectory}/io/faro/cli/node/libraries</outputFile>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-assembly-plugin</artifactId>
         <configuration>
           <appendAssemblyId>false</appendAssemblyId>

@@ -3,6 +3,7 @@ package io.faro.cli.node;
 import ch.qos.logback.classic.Level;
 import io.faro.cli.config.Logging;
 import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.supervisor.JavaCommand;
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.coordinator.CoordinatorProcess;
 import io.faro.coordinator.config.CoordinatorOptions;
@@ -12,13 +13,18 @@ import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;
 import io.faro.server.ServerOptions;
 import io.faro.server.ServerProcess;
+import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.zip.ZipFile;
 
 /**
  * Checks that this version accepts a node's configuration. Nodes of other versions run it before an
@@ -34,6 +40,7 @@ public final class CheckMain {
       if (!args[1].equals(Version.CURRENT)) {
         throw new IOException("its directory holds version " + Version.CURRENT);
       }
+      checkLibraries();
       checkConfiguration(
           NodeKind.valueOf(args[0].toUpperCase(Locale.ROOT)),
           () -> PropertiesFiles.read(Path.of(args[2])));
@@ -42,6 +49,32 @@ public final class CheckMain {
       System.exit(NodeLifecycle.EXIT_MISCONFIGURED);
     }
     System.exit(0);
+  }
+
+  /** Throws if this version runs from a distribution in which a jar is absent or truncated. */
+  private static void checkLibraries() throws IOException {
+    for (String entry : JavaCommand.getClassPath().split(File.pathSeparator, -1)) {
+      if (Path.of(entry).endsWith("lib/faro-cli.jar")) {
+        for (String name : readLibraryNames()) {
+          checkJar(Path.of(entry).resolveSibling(name));
+        }
+      }
+    }
+  }
+
+  private static List<String> readLibraryNames() throws IOException {
+    try (InputStream stream =
+        Objects.requireNonNull(CheckMain.class.getResourceAsStream("libraries"))) {
+      return List.of(new String(stream.readAllBytes(), StandardCharsets.UTF_8).split(":"));
+    }
+  }
+
+  private static void checkJar(Path jar) throws IOException {
+    try {
+      new ZipFile(jar.toFile()).close();
+    } catch (IOException e) {
+      throw new IOException("it is incompletely installed: " + jar.normalize() + ": " + e, e);
+    }
   }
 
   /** Throws if a node of this version would refuse {@code entries} or the files that they name. */

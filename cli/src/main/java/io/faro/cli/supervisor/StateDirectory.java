@@ -26,6 +26,8 @@ public record StateDirectory(Path path) {
     STABLE_VERSION,
     /** By the supervisor: a new version that has not yet shown that it runs. */
     TRIAL_VERSION,
+    /** By the supervisor: the version on trial, once one of its processes has been ready. */
+    SERVED_VERSION,
     /** By the node, before it exits for an upgrade: the version to start next. */
     TARGET_VERSION,
     /** By the node, once it serves requests. */

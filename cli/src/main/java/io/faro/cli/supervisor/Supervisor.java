@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ public final class Supervisor {
   private @Nullable Process process;
   private boolean held;
   private boolean stopping;
+  private boolean forceStop;
   private long nextStartNanos = System.nanoTime();
   private int startCount;
   private int failedStartCount;
@@ -65,7 +67,12 @@ public final class Supervisor {
     this.output = output;
     this.timing = timing;
     this.startListener = startListener;
-    this.versionSelector = new VersionSelector(state, Version.CURRENT, launcher::isInstalled);
+    this.versionSelector =
+        new VersionSelector(
+            state,
+            Version.CURRENT,
+            launcher::isInstalled,
+            version -> TargetVersionLookup.isReturnPermitted(launcher, version));
     this.archiveCache = new ArchiveCache(state, launcher);
     this.thread = new Thread(this::superviseNode, "faro-supervisor-" + state.path().getFileName());
     thread.setDaemon(true);
@@ -131,6 +138,7 @@ public final class Supervisor {
   /** Sends SIGTERM to the node, or SIGKILL if {@code force} is set, and never starts it again. */
   public synchronized void requestStop(boolean force) {
     stopping = true;
+    forceStop |= force;
     recordRestartExpected();
     findProcess().ifPresent(force ? Process::destroyForcibly : Process::destroy);
     notifyAll();
@@ -166,6 +174,9 @@ public final class Supervisor {
 
   /** Returns the new process, or nothing if the supervisor is stopping. */
   private synchronized Optional<Process> startWhenDue() throws IOException, InterruptedException {
+    if (findProcess().isEmpty()) {
+      awaitOrphanExit();
+    }
     // The process is still alive if the state directory failed during its trial.
     while (findProcess().isPresent() || (!stopping && (held || !isStartDue()))) {
       NANOSECONDS.timedWait(
@@ -191,6 +202,26 @@ public final class Supervisor {
     return Optional.of(process);
   }
 
+  /**
+   * A supervisor that was killed leaves its node running. This one takes it over until it exits.
+   */
+  private synchronized void awaitOrphanExit() throws IOException, InterruptedException {
+    OptionalLong pid = PidFile.findOwner(state.getNodePidFile());
+    if (pid.isEmpty()) {
+      return;
+    }
+    LOG.warn(
+        "{}: supervising process {}, which was already running", state.path(), pid.getAsLong());
+    recordRestartExpected();
+    Optional<ProcessHandle> orphan = ProcessHandle.of(pid.getAsLong());
+    while (PidFile.findOwner(state.getNodePidFile()).equals(pid)) {
+      if (stopping) {
+        orphan.ifPresent(forceStop ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+      }
+      wait(BACKOFF_STEP.toMillis());
+    }
+  }
+
   /** A server keeps its buffer for the next process only if there will be one. */
   private void recordRestartExpected() {
     try {
@@ -210,8 +241,7 @@ public final class Supervisor {
     if (startedOnTrial && !running.waitFor(trialNanos, NANOSECONDS)) {
       if (state.exists(READY_VERSION)) {
         versionSelector.confirmTrial();
-      } else {
-        versionSelector.abandonTrial("was not ready after " + timing.trialPeriod());
+      } else if (versionSelector.abandonTrial("was not ready after " + timing.trialPeriod())) {
         running.destroy();
         if (!running.waitFor(trialNanos, NANOSECONDS)) {
           running.destroyForcibly();
@@ -226,10 +256,11 @@ public final class Supervisor {
       archiveCache.deleteArchives();
     }
     versionSelector.recordExit(exitCode, state.exists(READY_VERSION));
-    if (failed && versionSelector.isOnTrial()) {
+    if (exitCode == NodeLifecycle.EXIT_REMOVED) {
+      requestStop(false);
+    } else if (failed && versionSelector.isOnTrial()) {
       versionSelector.recordTrialFailure();
-    } else if (exitCode == NodeLifecycle.EXIT_REMOVED
-        || (exitCode == NodeLifecycle.EXIT_MISCONFIGURED && getStartCount() == 1)) {
+    } else if (exitCode == NodeLifecycle.EXIT_MISCONFIGURED && getStartCount() == 1) {
       // Exiting shows an invalid configuration to whoever has just started the supervisor.
       requestStop(false);
     } else if (startFailed && !startedOnTrial && launcher.kind() == NodeKind.SERVER) {
@@ -240,7 +271,7 @@ public final class Supervisor {
 
   /** Lets a rollback reach a server whose version passed its trial, and later failed to start. */
   private void adoptTargetVersion() throws IOException {
-    Optional<String> version = TargetVersionLookup.findTargetVersion(launcher.configurationFile());
+    Optional<String> version = TargetVersionLookup.findTargetVersion(launcher);
     if (version.isPresent()) {
       state.write(TARGET_VERSION, version.get());
     }

@@ -2,9 +2,10 @@ package io.faro.cli.supervisor;
 
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.config.PropertiesFiles;
+import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.config.Configuration;
+import io.faro.core.config.Option;
 import io.faro.server.ServerOptions;
-import io.faro.server.ServerSettings;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.KeyRing;
@@ -13,15 +14,18 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.net.Tls;
 import io.faro.transport.net.TlsOptions;
 import io.faro.transport.proto.TargetVersionRequest;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.rpc.RpcException;
-import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the coordinators for the order that a server would receive if it could start. */
+/** Asks the coordinators which version a node that keeps failing must run. */
 final class TargetVersionLookup {
   private static final Logger LOG = LoggerFactory.getLogger(TargetVersionLookup.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -29,33 +33,65 @@ final class TargetVersionLookup {
   private TargetVersionLookup() {}
 
   /** Returns the version that an upgrade or rollback expects of the server, if any is known. */
-  static Optional<String> findTargetVersion(Path configurationFile) {
-    try {
-      Map<String, String> entries = PropertiesFiles.read(configurationFile);
-      // The server's version may have options that the supervisor's version lacks.
-      entries
-          .keySet()
-          .removeIf(
-              key -> ServerOptions.ALL.stream().noneMatch(o -> o.key().equalsIgnoreCase(key)));
-      return fetchTargetVersion(Configuration.parse(entries, ServerOptions.ALL));
-    } catch (IllegalArgumentException | RpcException e) {
-      LOG.warn("Cannot ask the coordinators for a target version: {}", e.getMessage());
-      return Optional.empty();
-    }
+  static Optional<String> findTargetVersion(NodeLauncher launcher) {
+    return callCoordinators(
+            launcher,
+            Role.CLUSTER,
+            (client, configuration) ->
+                client.call(
+                    AdminMethods.GET_TARGET_VERSION,
+                    TargetVersionRequest.newBuilder()
+                        .setName(ServerOptions.toSettings(configuration).name())
+                        .build()))
+        .map(response -> response.getTargetVersion())
+        .filter(version -> !version.isEmpty());
   }
 
-  private static Optional<String> fetchTargetVersion(Configuration configuration) {
-    ServerSettings settings = ServerOptions.toSettings(configuration);
-    Credential credential =
-        KeyRing.load(configuration.get(ServerOptions.CLUSTER_KEY_FILE))
-            .issue(Principal.of(Role.CLUSTER));
-    Tls tls = Tls.forClient(configuration.find(TlsOptions.TRUST_FILE));
-    try (AdminClient client =
-        new AdminClient(settings.coordinators(), () -> credential, tls, TIMEOUT)) {
-      TargetVersionRequest request =
-          TargetVersionRequest.newBuilder().setName(settings.name()).build();
-      return Optional.of(client.call(AdminMethods.GET_TARGET_VERSION, request).getTargetVersion())
-          .filter(version -> !version.isEmpty());
+  /** Returns whether the coordinators confirm that {@code version} is not the one to keep. */
+  static boolean isReturnPermitted(NodeLauncher launcher, String version) {
+    return callCoordinators(launcher, Role.MONITOR, (client, configuration) -> client.getUpgrade())
+        .filter(upgrade -> !isFinalVersion(upgrade, version))
+        .isPresent();
+  }
+
+  private static boolean isFinalVersion(UpgradeStatus upgrade, String version) {
+    // A leader of version 0.1.0 records no finalized_version.
+    return upgrade.getFinalizedVersion().equals(version)
+        || ((upgrade.getRollback() || upgrade.getState() == UpgradeState.UPGRADE_STATE_FINALIZED)
+            && upgrade.getStepsList().stream()
+                .anyMatch(step -> step.getTargetVersion().equals(version)));
+  }
+
+  private static <R> Optional<R> callCoordinators(
+      NodeLauncher launcher, Role role, BiFunction<AdminClient, Configuration, R> request) {
+    boolean server = launcher.kind() == NodeKind.SERVER;
+    List<Option<?>> options = server ? ServerOptions.ALL : CoordinatorOptions.ALL;
+    try {
+      Map<String, String> entries = PropertiesFiles.read(launcher.configurationFile());
+      // The node's version may have options that the supervisor's version lacks.
+      entries
+          .keySet()
+          .removeIf(key -> options.stream().noneMatch(o -> o.key().equalsIgnoreCase(key)));
+      Configuration configuration = Configuration.parse(entries, options);
+      Credential credential =
+          KeyRing.load(
+                  configuration.get(
+                      server
+                          ? ServerOptions.CLUSTER_KEY_FILE
+                          : CoordinatorOptions.CLUSTER_KEY_FILE))
+              .issue(Principal.of(role));
+      try (AdminClient client =
+          new AdminClient(
+              configuration.get(
+                  server ? ServerOptions.COORDINATORS : CoordinatorOptions.COORDINATORS),
+              () -> credential,
+              Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)),
+              TIMEOUT)) {
+        return Optional.of(request.apply(client, configuration));
+      }
+    } catch (IllegalArgumentException | RpcException e) {
+      LOG.warn("Cannot ask the coordinators which version to start: {}", e.getMessage());
+      return Optional.empty();
     }
   }
 }

@@ -81,7 +81,12 @@ public final class VersionCheck {
         .exceptionally(timeout -> process.destroyForcibly());
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     int exitCode = process.onExit().join().exitValue();
-    if (exitCode != 0 && !output.contains("ClassNotFoundException: " + CHECK_CLASS)) {
+    boolean checkMissing = output.contains("ClassNotFoundException: " + CHECK_CLASS);
+    if (checkMissing && !version.equals(FIRST_VERSION)) {
+      throw new IOException(
+          "version %s is incompletely installed: its jars lack %s".formatted(version, CHECK_CLASS));
+    }
+    if (exitCode != 0 && !checkMissing) {
       throw new IOException(
           "version %s cannot start: %s"
               .formatted(

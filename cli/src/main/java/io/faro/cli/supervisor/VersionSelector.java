@@ -1,5 +1,7 @@
 package io.faro.cli.supervisor;
 
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.SERVED_VERSION;
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.STABLE_VERSION;
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.TRIAL_VERSION;
@@ -14,7 +16,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which version a node starts next. Only a target version that the node wrote selects a new
  * version. That version is on trial, and the stable version replaces it if it keeps failing,
- * because a node that cannot start cannot receive a rollback order.
+ * because a node that cannot start cannot receive a rollback order. A version that has served is
+ * replaced only with the cluster's consent, because a rollback or finalize may have ruled out the
+ * stable version.
  */
 final class VersionSelector {
   static final int MAX_TRIAL_FAILURES = 3;
@@ -23,13 +27,19 @@ final class VersionSelector {
   private final StateDirectory state;
   private final String initialVersion;
   private final Predicate<String> isInstalled;
+  private final Predicate<String> mayAbandon;
   private int trialFailureCount;
-  private boolean trialWasReady;
 
-  VersionSelector(StateDirectory state, String initialVersion, Predicate<String> isInstalled) {
+  /** {@code mayAbandon} tells whether the cluster lets a node return from a version. */
+  VersionSelector(
+      StateDirectory state,
+      String initialVersion,
+      Predicate<String> isInstalled,
+      Predicate<String> mayAbandon) {
     this.state = state;
     this.initialVersion = initialVersion;
     this.isInstalled = isInstalled;
+    this.mayAbandon = mayAbandon;
   }
 
   /** Returns the version to start. */
@@ -37,6 +47,8 @@ final class VersionSelector {
     if (state.read(STABLE_VERSION).isEmpty()) {
       state.write(STABLE_VERSION, initialVersion);
     }
+    // After a reboot, no exit of the previous process was recorded.
+    recordReadiness(isOnTrial() && state.read(READY_VERSION).equals(state.read(TRIAL_VERSION)));
     Optional<String> targetVersion = state.read(TARGET_VERSION);
     if (targetVersion.isPresent() && !targetVersion.equals(state.read(TRIAL_VERSION))) {
       // The version that wrote the file has executed a drain order, which ends its own trial.
@@ -49,7 +61,7 @@ final class VersionSelector {
     String stableVersion = state.read(STABLE_VERSION).orElseThrow();
     Optional<String> trialVersion = state.read(TRIAL_VERSION);
     if (trialVersion.isPresent() && !isInstalled.test(trialVersion.get())) {
-      abandonTrial("is not installed");
+      returnToStableVersion("is not installed");
       return stableVersion;
     }
     return trialVersion.orElse(stableVersion);
@@ -64,10 +76,8 @@ final class VersionSelector {
     Optional<String> trialVersion = state.read(TRIAL_VERSION);
     if (trialVersion.isPresent()) {
       state.write(STABLE_VERSION, trialVersion.get());
-      state.delete(TRIAL_VERSION);
     }
-    trialFailureCount = 0;
-    trialWasReady = false;
+    endTrial();
   }
 
   /**
@@ -76,8 +86,8 @@ final class VersionSelector {
    * the rejected one.
    */
   void recordExit(int exitCode, boolean wasReady) throws IOException {
-    trialWasReady |= wasReady && isOnTrial();
-    if (trialWasReady
+    recordReadiness(wasReady);
+    if (hasTrialServed()
         && (exitCode == NodeLifecycle.EXIT_STOPPED
             || exitCode == NodeLifecycle.EXIT_MISCONFIGURED)) {
       confirmTrial();
@@ -91,16 +101,45 @@ final class VersionSelector {
     }
   }
 
-  /** Returns to the stable version. */
-  void abandonTrial(String reason) throws IOException {
+  /** Returns to the stable version if that is safe, and returns whether it did. */
+  boolean abandonTrial(String reason) throws IOException {
+    String trialVersion = state.read(TRIAL_VERSION).orElse("");
+    if (hasTrialServed() && !mayAbandon.test(trialVersion)) {
+      LOG.error(
+          "{}: version {} {}; keeping it, because the cluster does not permit a return",
+          state.path(),
+          trialVersion,
+          reason);
+      return false;
+    }
+    returnToStableVersion(reason);
+    return true;
+  }
+
+  private void returnToStableVersion(String reason) throws IOException {
     LOG.error(
         "{}: version {} {}; returning to version {}",
         state.path(),
         state.read(TRIAL_VERSION).orElse(""),
         reason,
         state.read(STABLE_VERSION).orElse(""));
+    endTrial();
+  }
+
+  private void endTrial() throws IOException {
     state.delete(TRIAL_VERSION);
+    state.delete(SERVED_VERSION);
     trialFailureCount = 0;
-    trialWasReady = false;
+  }
+
+  private void recordReadiness(boolean wasReady) throws IOException {
+    Optional<String> trialVersion = state.read(TRIAL_VERSION);
+    if (wasReady && trialVersion.isPresent()) {
+      state.write(SERVED_VERSION, trialVersion.get());
+    }
+  }
+
+  private boolean hasTrialServed() throws IOException {
+    return isOnTrial() && state.read(SERVED_VERSION).equals(state.read(TRIAL_VERSION));
   }
 }

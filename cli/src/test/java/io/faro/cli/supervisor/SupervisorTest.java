@@ -13,6 +13,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
@@ -36,12 +37,18 @@ class SupervisorTest {
       if (behavior.startsWith("exit")) {
         System.exit(Integer.parseInt(behavior.substring("exit".length())));
       }
-      if (!behavior.equals("hang")) {
-        new StateDirectory(Path.of(System.getenv(StateDirectory.ENVIRONMENT_VARIABLE)))
-            .write(READY_VERSION, behavior);
+      if (behavior.equals("exhaust-heap")) {
+        System.out.println(new long[Integer.MAX_VALUE / 2].length);
       }
-      // Returns when the test's JVM exits.
-      System.in.read();
+      StateDirectory state =
+          new StateDirectory(Path.of(System.getenv(StateDirectory.ENVIRONMENT_VARIABLE)));
+      try (PidFile unused = PidFile.acquire(state.getNodePidFile())) {
+        if (!behavior.equals("hang")) {
+          state.write(READY_VERSION, behavior);
+        }
+        // Returns when the test's JVM exits.
+        System.in.read();
+      }
     }
   }
 
@@ -90,6 +97,52 @@ class SupervisorTest {
 
     assertThat(supervisor.awaitStop()).isEqualTo(exitCode);
     assertThat(supervisor.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void doesNotRestartNodeThatIsRemovedOnTrial() throws Exception {
+    createSupervisor(Duration.ZERO, Duration.ofDays(1));
+    installVersion("2", "exit" + NodeLifecycle.EXIT_REMOVED);
+    state.write(TARGET_VERSION, "2");
+
+    supervisor.start();
+
+    await().until(supervisor::isStopping);
+    assertThat(supervisor.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void restartsNodeAfterOutOfMemoryError() throws Exception {
+    createSupervisor(Duration.ZERO, Duration.ofDays(1));
+    List<String> options = new ArrayList<>(JavaCommand.readOptions(JavaCommand.NODE_OPTIONS_FILE));
+    options.add("-Xmx64m");
+    installVersion("2", "exhaust-heap\n" + String.join("\n", options));
+    state.write(STABLE_VERSION, "2");
+
+    supervisor.start();
+
+    await().atMost(Duration.ofMinutes(1)).until(() -> supervisor.getStartCount() > 1);
+  }
+
+  @Test
+  void takesOverTheNodeOfAKilledSupervisor() throws Exception {
+    createSupervisor(Duration.ZERO, Duration.ofDays(1));
+    ProcessBuilder builder = new ProcessBuilder(launcher.buildCommand(Version.CURRENT, List.of()));
+    builder.environment().put(StateDirectory.ENVIRONMENT_VARIABLE, directory.toString());
+    Process orphan = builder.start();
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> state.exists(READY_VERSION));
+
+      supervisor.start();
+      await().until(state::isRestartExpected);
+      supervisor.requestStop(false);
+      supervisor.awaitStop();
+
+      await().until(() -> !orphan.isAlive());
+      assertThat(supervisor.getStartCount()).isZero();
+    } finally {
+      orphan.destroyForcibly();
+    }
   }
 
   @Test

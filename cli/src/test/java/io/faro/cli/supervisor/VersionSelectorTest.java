@@ -1,8 +1,10 @@
 package io.faro.cli.supervisor;
 
+import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.NodeLifecycle;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Set;
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class VersionSelectorTest {
   private StateDirectory state;
   private VersionSelector selector;
+  private boolean returnPermitted;
 
   @BeforeEach
   void startFirstVersion(@TempDir Path directory) throws IOException {
@@ -63,6 +66,31 @@ class VersionSelectorTest {
     assertThat(selector.isOnTrial()).isFalse();
   }
 
+  @Test
+  void leavesAVersionThatHasServedOnlyWithTheConsentOfTheCluster() throws IOException {
+    orderVersion("2");
+    selector.recordExit(NodeLifecycle.EXIT_FAILED, true);
+    failTrial();
+    assertThat(selector.selectVersion()).isEqualTo("2");
+
+    returnPermitted = true;
+    selector.recordTrialFailure();
+    assertThat(selector.selectVersion()).isEqualTo("1");
+  }
+
+  @Test
+  void remembersAcrossRebootsThatAVersionHasServed() throws IOException {
+    orderVersion("2");
+    state.write(READY_VERSION, "2");
+    createSelector("1").selectVersion();
+    state.delete(READY_VERSION);
+    selector = createSelector("1");
+
+    failTrial();
+
+    assertThat(selector.selectVersion()).isEqualTo("2");
+  }
+
   private void failTrial() throws IOException {
     for (int count = 0; count < VersionSelector.MAX_TRIAL_FAILURES; count++) {
       selector.recordTrialFailure();
@@ -75,6 +103,7 @@ class VersionSelectorTest {
   }
 
   private VersionSelector createSelector(String ownVersion) {
-    return new VersionSelector(state, ownVersion, Set.of("1", "2", "3")::contains);
+    return new VersionSelector(
+        state, ownVersion, Set.of("1", "2", "3")::contains, version -> returnPermitted);
   }
 }
