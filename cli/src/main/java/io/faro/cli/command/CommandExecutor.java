@@ -8,6 +8,7 @@ import io.faro.cli.output.Json;
 import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -46,7 +47,8 @@ final class CommandExecutor
   @Override
   public int handleParseException(ParameterException failure, String[] args) {
     CommandLine command = failure.getCommandLine();
-    command.getErr().println("faro: " + failure.getMessage());
+    // The parser stops at the first error, which may precede --json.
+    printError(command, String.valueOf(failure.getMessage()), List.of(args).contains("--json"));
     UnmatchedArgumentException.printSuggestions(failure, command.getErr());
     if (command.getSubcommands().isEmpty()) {
       command.getErr().println("See '" + command.getCommandSpec().qualifiedName() + " --help'.");
@@ -59,17 +61,20 @@ final class CommandExecutor
   @Override
   public int handleExecutionException(Exception failure, CommandLine command, ParseResult parsed)
       throws Exception {
-    int exitCode = getExitCode(failure);
     // The message of a FileSystemException is often only the path.
     String message =
         failure instanceof FileSystemException
             ? failure.toString()
             : Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    printError(command, message, command.getParseResult().hasMatchedOption("--json"));
+    return getExitCode(failure);
+  }
+
+  private static void printError(CommandLine command, String message, boolean json) {
     command.getErr().println("faro: " + message);
-    if (command.getParseResult().hasMatchedOption("--json")) {
+    if (json) {
       command.getOut().println(Json.encode(Map.of("error", message)));
     }
-    return exitCode;
   }
 
   /** Rethrows an unexpected {@code failure}, so that its stack trace is printed. */

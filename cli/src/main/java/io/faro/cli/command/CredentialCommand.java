@@ -3,6 +3,7 @@ package io.faro.cli.command;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
+import io.faro.transport.auth.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +45,7 @@ final class CredentialCommand {
     if (Files.exists(outputFile) && Files.isSameFile(outputFile, keyFile.path)) {
       throw new IllegalArgumentException("--output " + outputFile + " would replace the key file");
     }
-    KeyCommand.replaceSecret(outputFile, credential.encode() + "\n");
+    SecretFiles.write(outputFile, credential.encode() + "\n");
     String roleName = role.name().toLowerCase(Locale.ROOT);
     keyFile.output.printResult(
         Map.of("role", roleName, "key_id", credential.getKeyId(), "file", outputFile.toString()),

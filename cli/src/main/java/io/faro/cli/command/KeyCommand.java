@@ -6,8 +6,6 @@ import io.faro.transport.auth.SecretFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFileAttributeView;
-import java.nio.file.attribute.PosixFileAttributes;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +41,7 @@ final class KeyCommand {
     }
 
     void save(KeyRing keyRing) throws IOException {
-      replaceSecret(path, keyRing.encode());
+      SecretFiles.write(path, keyRing.encode());
       printKeyIds(keyRing);
     }
 
@@ -53,19 +51,6 @@ final class KeyCommand {
       keyIds.stream().skip(1).forEach(keyId -> table.addRow(keyId, "accepted"));
       output.printResult(
           Map.of("active_key_id", keyIds.get(0), "key_ids", keyIds), table.toString());
-    }
-  }
-
-  /** Writes {@code file}. An existing file keeps its owner and mode, so its reader keeps access. */
-  static void replaceSecret(Path file, String content) throws IOException {
-    PosixFileAttributes old =
-        Files.exists(file) ? Files.readAttributes(file, PosixFileAttributes.class) : null;
-    SecretFiles.write(file, content);
-    if (old != null) {
-      PosixFileAttributeView view = Files.getFileAttributeView(file, PosixFileAttributeView.class);
-      view.setOwner(old.owner());
-      view.setGroup(old.group());
-      view.setPermissions(old.permissions());
     }
   }
 

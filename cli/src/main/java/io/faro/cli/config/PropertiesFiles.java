@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Reads and writes configuration files in the syntax of {@link Properties}, encoded in UTF-8. */
 public final class PropertiesFiles {
   /** Properties syntax would make these part of a path or name without any error. */
-  private static final Pattern QUOTE_OR_COMMENT = Pattern.compile("^[\"'\u201C\u2018]|\\s[#;]");
+  private static final Pattern QUOTE_OR_COMMENT =
+      Pattern.compile("(^|,\\s*)[\"'\u201C\u2018]|\\s[#;]");
 
   private PropertiesFiles() {}
 

@@ -2,6 +2,7 @@ package io.faro.cli.output;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes command results as JSON. Unlike Protobuf's JSON mapping, it keeps the field names, writes
- * every field, and writes 64-bit counts as numbers, so that scripts can compare them.
+ * every field, and writes 64-bit counts as numbers, so that scripts can compare them. The text is
+ * ASCII, so that it does not depend on the locale.
  */
 public final class Json {
   private Json() {}
@@ -24,7 +26,11 @@ public final class Json {
   /** Encodes a message, or a map, iterable or scalar that may contain messages. */
   public static String encode(Object value) {
     StringWriter text = new StringWriter();
-    try (JsonGenerator generator = new JsonFactory().createGenerator(text)) {
+    try (JsonGenerator generator =
+        JsonFactory.builder()
+            .enable(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .build()
+            .createGenerator(text)) {
       writeValue(generator.useDefaultPrettyPrinter(), value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -4,6 +4,7 @@ import static io.faro.cli.support.CommandResult.runFaro;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.cli.local.PortReservations;
+import io.faro.cli.output.Json;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.KeyRing;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -112,6 +114,33 @@ class FaroCommandTest {
 
     assertThat(Files.getPosixFilePermissions(keyFile))
         .isEqualTo(PosixFilePermissions.fromString("rw-r-----"));
+  }
+
+  @Test
+  void changesTheKeyFileBehindASymbolicLink() throws IOException {
+    Path keyFile = createKeyFile();
+    Path link = Files.createSymbolicLink(directory.resolve("link.key"), keyFile);
+
+    runFaro("key", "add", "--key-file", link).assertSuccess();
+
+    assertThat(link).isSymbolicLink();
+    assertThat(KeyRing.load(keyFile).getKeyIds()).hasSize(2);
+  }
+
+  @Test
+  void printsJsonForAnArgumentThatDoesNotParse() {
+    assertThat(
+            runFaro("upgrade", "start", "--wave-size", "x", "--json")
+                .assertFailure(2, "--wave-size")
+                .parseJson()
+                .get("error")
+                .asText())
+        .contains("--wave-size");
+  }
+
+  @Test
+  void printsJsonThatNoLocaleCanDamage() {
+    assertThat(Json.encode(Map.of("user", "zoë"))).isASCII().contains("zo\\u00EB");
   }
 
   private Path createKeyFile() {

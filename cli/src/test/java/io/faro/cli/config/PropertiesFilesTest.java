@@ -50,7 +50,12 @@ class PropertiesFilesTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"data-dirs=/a # the SSD", "data-dirs=\"/a\"", "data-dirs=/a\ndata-dirs=/b"})
+      strings = {
+        "data-dirs=/a # the SSD",
+        "data-dirs=\"/a\"",
+        "data-dirs=/a, \"/b\"",
+        "data-dirs=/a\ndata-dirs=/b"
+      })
   void rejectsTextThatWouldBeMisread(String text) throws IOException {
     Files.writeString(file, text);
 

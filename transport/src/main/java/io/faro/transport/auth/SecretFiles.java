@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.faro.core.LocalFiles;
 import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.function.Function;
 
@@ -12,9 +14,16 @@ import java.util.function.Function;
 public final class SecretFiles {
   private SecretFiles() {}
 
-  /** Replaces {@code file} atomically and durably with a file that only its owner can read. */
+  /**
+   * Writes {@code file} atomically and durably. Only its owner can read a new file. An existing
+   * file, or the target of a symbolic link, keeps its owner and mode, so its reader keeps access.
+   */
   public static void write(Path file, String content) throws IOException {
-    LocalFiles.writeDurably(file, content.getBytes(UTF_8));
+    if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+      LocalFiles.replaceContent(file, content.getBytes(UTF_8));
+    } else {
+      LocalFiles.writeDurably(file, content.getBytes(UTF_8));
+    }
   }
 
   static <T> T read(Path file, Function<String, T> parser) {
