@@ -9,6 +9,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.support.Builds;
 import io.faro.cli.support.Clusters;
+import io.faro.cli.support.CommandResult;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Version;
 import io.faro.testing.support.Processes;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,8 +82,14 @@ class UpgradeIT {
 
       Path library = Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
       Path storageJar = Files.move(library.resolve("faro-storage.jar"), directory.resolve("moved"));
-      runAdmin(cluster, upgrade).assertFailure(1, "3 of the processes", "io/faro/storage");
+      runAdmin(cluster, upgrade).assertFailure(1, "4 of the processes", "faro-storage.jar");
       Files.move(storageJar, library.resolve("faro-storage.jar"));
+
+      for (String name : List.of("faro-cli.jar", "ratis-server.jar")) {
+        Path moved = Files.move(library.resolve(name), directory.resolve("moved"));
+        runAdmin(cluster, upgrade).assertFailure(1, "4 of the processes", "incompletely installed");
+        Files.move(moved, library.resolve(name));
+      }
 
       cluster.getNode("server-3").setOption("bufer-size", "64m");
       runAdmin(cluster, "upgrade start").assertFailure(1, "server 'server-3'", "bufer-size");
@@ -136,6 +144,57 @@ class UpgradeIT {
       await().atMost(Duration.ofMinutes(1)).until(server::isReady);
       assertThat(server.getConfigurationFile().resolveSibling("ready-version")).hasContent(OLD);
     }
+  }
+
+  @Test
+  void crashesUndoAnUpgradeButNeitherARollbackNorFinalize() throws Exception {
+    try (LocalCluster cluster =
+        LocalCluster.start(Clusters.createSpec(directory).serverCount(1).build())) {
+      Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      String upgrade = "upgrade start --target-version " + NEW + " --wait";
+      runAdmin(cluster, upgrade).assertSuccess();
+      assertThat(crashServerThreeTimes(cluster)).containsExactly(OLD);
+
+      runAdmin(cluster, upgrade).assertSuccess();
+      runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
+      assertThat(crashServerThreeTimes(cluster)).containsExactly(OLD);
+
+      runAdmin(cluster, upgrade).assertSuccess();
+      runAdmin(cluster, "upgrade finalize").assertSuccess();
+      assertThat(crashServerThreeTimes(cluster)).containsExactly(NEW);
+    }
+  }
+
+  @Test
+  void waitFailsWhenARollbackReplacesItsUpgrade() throws Exception {
+    try (LocalCluster cluster = startCluster(1)) {
+      Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      cluster.getServers().forEach(LocalNode::hold);
+      CompletableFuture<CommandResult> waiting =
+          CommandResult.startAdmin(cluster, "upgrade start --wait --target-version " + NEW);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> cluster.getServers().stream().anyMatch(node -> node.getPid().isEmpty()));
+
+      runAdmin(cluster, "upgrade rollback").assertSuccess();
+      cluster.getServers().forEach(LocalNode::release);
+
+      waiting.join().assertFailure(1, "has replaced upgrade 1");
+      runAdmin(cluster, "upgrade status --wait").assertSuccess();
+      assertThat(getServerVersions(cluster)).containsExactly(OLD, OLD, OLD);
+    }
+  }
+
+  /** Returns the versions afterwards. */
+  private static List<String> crashServerThreeTimes(LocalCluster cluster) throws Exception {
+    LocalNode server = cluster.getServers().get(0);
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      await().atMost(Duration.ofMinutes(1)).until(server::isReady);
+      server.findProcess().ifPresent(Processes::kill);
+    }
+    await().atMost(Duration.ofMinutes(1)).until(server::isReady);
+    cluster.awaitServing();
+    return getServerVersions(cluster);
   }
 
   @Test

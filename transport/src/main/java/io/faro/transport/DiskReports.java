@@ -14,6 +14,10 @@ public final class DiskReports {
     return FAILED_STATES.contains(disk.getState());
   }
 
+  public static boolean isHung(DiskReport disk) {
+    return disk.getState().equals("hung");
+  }
+
   public static boolean isFull(DiskReport disk) {
     return disk.getState().equals("full");
   }

@@ -9,6 +9,7 @@ import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.local.ClusterDirectory;
 import io.faro.core.config.Option;
 import io.faro.transport.net.TlsOptions;
+import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
 import java.nio.file.Path;
@@ -89,6 +90,17 @@ final class Connection implements AutoCloseable {
     return namesOrIds.isEmpty()
         ? servers
         : namesOrIds.stream().map(nameOrId -> findServer(servers, nameOrId)).distinct().toList();
+  }
+
+  /** Returns the entry of {@code cluster} with the id of {@code server}. */
+  static ServerStatus getCurrentStatus(ServerStatus server, ClusterStatus cluster) {
+    return cluster.getServersList().stream()
+        .filter(current -> current.getServerId() == server.getServerId())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandFailure(
+                    CommandFailure.EXIT_FAILED, "server '" + server.getName() + "' was removed"));
   }
 
   @Override

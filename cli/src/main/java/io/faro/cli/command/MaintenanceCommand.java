@@ -7,14 +7,14 @@ import io.faro.transport.AdminMethods;
 import io.faro.transport.Display;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
+import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.MaintenanceLockStatus;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
-import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,44 +35,108 @@ final class MaintenanceCommand {
     @Option(
         names = "--timeout",
         paramLabel = "DURATION",
-        description = "How long to wait for a drain or a verification. Default: 30m.")
+        description = "How long to wait for a drain, a restart or a verification. Default: 30m.")
     Duration timeout = Duration.ofMinutes(30);
 
+    /** Waits until the current incarnations have drained. */
     AcquireLockResponse acquire(AcquireLockRequest request) throws InterruptedException {
+      AcquireLockRequest.Builder next = request.toBuilder();
       return Polling.pollUntil(
-          () -> connection.call(AdminMethods.ACQUIRE_LOCK, request),
+          () -> {
+            AcquireLockResponse response = connection.call(AdminMethods.ACQUIRE_LOCK, next.build());
+            // While this command waits, a restart is a crash and not its caller's maintenance.
+            next.setDrainRestarted(true);
+            return response;
+          },
           AcquireLockResponse::getDrained,
           AcquireLockResponse::getWaitingReason,
           timeout,
           output);
     }
 
-    /** Waits for new incarnations: under a lock, the drained one never serves again. */
-    void awaitRestart(List<String> servers) throws InterruptedException {
+    /**
+     * Returns the drained {@code servers}. Coordinators before 0.2.1 also report restarted ones.
+     */
+    List<ServerStatus> confirmDrain(List<String> servers) {
+      List<ServerStatus> drained = connection.getServers(servers);
+      for (ServerStatus server : drained) {
+        if (server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
+          throw new CommandFailure(
+              EXIT_FAILED,
+              "server '%s' has restarted under its lock and may not be stopped; release the lock first"
+                  .formatted(server.getName()));
+        }
+      }
+      return drained;
+    }
+
+    /** Waits until each of {@code servers} runs a later incarnation than its lock has drained. */
+    void awaitRestart(List<ServerStatus> servers) throws InterruptedException {
       Polling.pollUntil(
-          () ->
-              connection.getServers(servers).stream()
-                  .filter(server -> !hasRestarted(server))
-                  .map(ServerStatus::getName)
-                  .toList(),
+          () -> {
+            ClusterStatus cluster = connection.getClient().getStatus();
+            return servers.stream()
+                .filter(server -> !hasRestarted(server, cluster))
+                .map(ServerStatus::getName)
+                .toList();
+          },
           List::isEmpty,
           names -> "waiting for " + names + " to restart",
           timeout,
           output);
     }
 
-    private static boolean hasRestarted(ServerStatus server) {
+    private static boolean hasRestarted(ServerStatus earlier, ClusterStatus cluster) {
+      ServerStatus server = Connection.getCurrentStatus(earlier, cluster);
       if (server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD) {
         throw new CommandFailure(
             EXIT_FAILED,
             "server '" + server.getName() + "' did not return within the lock's --ttl");
       }
-      return server.getLive() && server.getPhase() == ServerPhase.SERVER_PHASE_SERVING;
+      if (server.getIncarnation() != earlier.getIncarnation()) {
+        return server.getLive();
+      }
+      if (cluster.getLocksList().stream()
+          .noneMatch(lock -> lock.getServerIdsList().contains(server.getServerId()))) {
+        throw new CommandFailure(
+            EXIT_FAILED,
+            "server '%s' did not return from a restart while a lock held it; the lock has expired or was released"
+                .formatted(server.getName()));
+      }
+      // A locked server is in maintenance until another incarnation than the locked one registers.
+      return server.getLive() && server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE;
     }
 
-    ReleaseLockResponse release(ReleaseLockRequest.Builder request) throws InterruptedException {
+    /** Returns the names of the servers that the lock {@code lockId} holds. */
+    List<String> getLockedServers(String lockId) {
+      ClusterStatus cluster = connection.getClient().getStatus();
+      MaintenanceLockStatus lock =
+          cluster.getLocksList().stream()
+              .filter(candidate -> candidate.getLockId().equals(lockId))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new CommandFailure(
+                          EXIT_FAILED,
+                          "lock '%s' has expired or was released; name its servers to verify them"
+                              .formatted(lockId)));
+      return cluster.getServersList().stream()
+          .filter(server -> lock.getServerIdsList().contains(server.getServerId()))
+          .map(ServerStatus::getName)
+          .toList();
+    }
+
+    /** Waits until {@code servers} have passed the verification, even if their lock ends first. */
+    ReleaseLockResponse release(String lockId, List<String> servers, boolean force)
+        throws InterruptedException {
+      ReleaseLockRequest request =
+          ReleaseLockRequest.newBuilder()
+              .setLockId(lockId)
+              .addAllServers(servers)
+              .setForce(force)
+              .build();
       return Polling.pollUntil(
-          () -> connection.call(AdminMethods.RELEASE_LOCK, request.build()),
+          () -> connection.call(AdminMethods.RELEASE_LOCK, request),
           ReleaseLockResponse::getReleased,
           ReleaseLockResponse::getWaitingReason,
           timeout,
@@ -116,6 +180,7 @@ final class MaintenanceCommand {
       @Mixin Locks locks)
       throws InterruptedException {
     AcquireLockResponse response = locks.acquire(terms.createRequest(servers));
+    locks.confirmDrain(servers);
     locks.output.printResult(
         response,
         "%s may be stopped; the lock expires in %s"
@@ -152,14 +217,12 @@ final class MaintenanceCommand {
       if (servers == null) {
         throw new IllegalArgumentException("--after-restart needs SERVER, not --lock");
       }
-      locks.awaitRestart(servers);
+      locks.awaitRestart(locks.connection.getServers(servers));
     }
-    ReleaseLockResponse response =
-        locks.release(
-            ReleaseLockRequest.newBuilder()
-                .setLockId(lockId)
-                .addAllServers(Objects.requireNonNullElse(servers, List.of()))
-                .setForce(force));
+    List<String> lockedServers =
+        Objects.requireNonNullElseGet(
+            servers, () -> force ? List.of() : locks.getLockedServers(lockId));
+    ReleaseLockResponse response = locks.release(lockId, lockedServers, force);
     locks.output.printResult(response, "Released");
   }
 
@@ -194,13 +257,22 @@ final class MaintenanceCommand {
     List<ServerStatus> selected =
         locks.connection.getServers(Objects.requireNonNullElse(servers, List.of()));
     List<List<String>> waves = planWaves(selected, waveSize);
+    waves.forEach(RestartCommand::checkArguments);
     for (int index = 0; index < waves.size(); index++) {
       List<String> wave = waves.get(index);
       locks.output.printProgress("Wave %d of %d: %s".formatted(index + 1, waves.size(), wave));
-      String lockId = locks.acquire(terms.createRequest(wave)).getLock().getLockId();
-      runRestartCommand(executable, wave);
-      locks.awaitRestart(wave);
-      locks.release(ReleaseLockRequest.newBuilder().setLockId(lockId));
+      // A failed run may have left this wave's lock, and have restarted some of its servers.
+      MaintenanceLockStatus lock =
+          locks
+              .acquire(terms.createRequest(wave).toBuilder().setDrainRestarted(true).build())
+              .getLock();
+      List<ServerStatus> drained = locks.confirmDrain(wave);
+      RestartCommand.runCommand(
+          executable,
+          wave,
+          Duration.ofMillis(Math.max(locks.timeout.toMillis(), lock.getRemainingMillis())));
+      locks.awaitRestart(drained);
+      locks.release(lock.getLockId(), wave, false);
     }
     List<String> restarted = waves.stream().flatMap(List::stream).toList();
     List<String> skipped =
@@ -221,21 +293,5 @@ final class MaintenanceCommand {
     return Waves.planWaves(eligible, ServerStatus::getDomain, waveSize).stream()
         .map(wave -> wave.stream().map(ServerStatus::getName).toList())
         .toList();
-  }
-
-  private static void runRestartCommand(String executable, List<String> wave)
-      throws IOException, InterruptedException {
-    List<String> command = new ArrayList<>(List.of(executable));
-    command.addAll(wave);
-    Process process =
-        new ProcessBuilder(command)
-            .redirectInput(ProcessBuilder.Redirect.INHERIT)
-            .redirectErrorStream(true)
-            .start();
-    process.getInputStream().transferTo(System.err);
-    int exitCode = process.waitFor();
-    if (exitCode != 0) {
-      throw new CommandFailure(EXIT_FAILED, command + " exited with code " + exitCode);
-    }
   }
 }

@@ -6,6 +6,7 @@ import io.faro.cli.supervisor.NodeKind;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Display;
 import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
@@ -61,14 +62,27 @@ final class ServerCommand {
       throws InterruptedException {
     DecommissionServerRequest request =
         DecommissionServerRequest.newBuilder().setServer(server).setCancel(cancel).build();
+    ServerStatus started = connection.call(AdminMethods.DECOMMISSION_SERVER, request);
     ServerStatus result =
-        Polling.pollUntil(
-            () -> connection.call(AdminMethods.DECOMMISSION_SERVER, request),
-            status -> !wait || cancel || status.getDecommissioned(),
-            status -> Display.formatBytes(status.getUnderReplicatedBytes()) + " left to copy",
-            timeout,
-            output);
+        wait && !cancel
+            ? Polling.pollUntil(
+                () -> Connection.getCurrentStatus(started, connection.getClient().getStatus()),
+                ServerCommand::hasFinishedDecommission,
+                status -> Display.formatBytes(status.getUnderReplicatedBytes()) + " left to copy",
+                timeout,
+                output)
+            : started;
     output.printResult(result, StatusText.formatServers(List.of(result)));
+  }
+
+  private static boolean hasFinishedDecommission(ServerStatus server) {
+    if (server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
+        || server.getStatus() == MemberStatus.MEMBER_STATUS_MAINTENANCE) {
+      throw new CommandFailure(
+          CommandFailure.EXIT_FAILED,
+          "the decommission of server '" + server.getName() + "' was cancelled");
+    }
+    return server.getDecommissioned();
   }
 
   @Command(name = "remove", description = "Remove a decommissioned or dead server for good.")

@@ -37,7 +37,7 @@ final class UpgradeCommand {
         names = "--wait",
         description =
             "Show progress until the upgrade completes or pauses, and exit with 1 if a failure"
-                + " paused it or a process runs another version. Interrupting the command does not affect the upgrade.")
+                + " paused it, a rollback replaced it, or a process runs another version. Interrupting the command does not affect the upgrade.")
     boolean wait;
 
     @Option(
@@ -53,7 +53,7 @@ final class UpgradeCommand {
       UpgradeStatus result =
           wait
               ? Polling.pollUntil(
-                  connection.getClient()::getUpgrade,
+                  () -> getSameUpgrade(status),
                   Progress::isIdle,
                   Progress::formatProgress,
                   timeout,
@@ -63,6 +63,18 @@ final class UpgradeCommand {
       return wait && (result.getFailed() || !checkVersions(result))
           ? CommandFailure.EXIT_FAILED
           : 0;
+    }
+
+    /** Fails if a rollback or another start has replaced {@code upgrade}. */
+    private UpgradeStatus getSameUpgrade(UpgradeStatus upgrade) {
+      UpgradeStatus current = connection.getClient().getUpgrade();
+      if (current.getUpgradeId() != upgrade.getUpgradeId()) {
+        throw new CommandFailure(
+            CommandFailure.EXIT_FAILED,
+            "another command has replaced upgrade %d: %s"
+                .formatted(upgrade.getUpgradeId(), StatusText.formatUpgradeLine(current)));
+      }
+      return current;
     }
 
     /** Returns false, and names them, if live processes lack the target of a completed upgrade. */

@@ -14,6 +14,7 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -38,6 +39,13 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
                 Stream.of(commandLine.split(" ")),
                 Stream.of("--dir", cluster.getDirectory().path()))
             .toArray());
+  }
+
+  /** As {@link #runAdmin}, on a new thread. */
+  public static CompletableFuture<CommandResult> startAdmin(
+      LocalCluster cluster, String commandLine) {
+    return CompletableFuture.supplyAsync(
+        () -> runAdmin(cluster, commandLine), task -> new Thread(task, "faro-command").start());
   }
 
   /** Runs a program in {@code workingDirectory}. */

@@ -6,6 +6,7 @@ import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.WriteRefusal;
 import java.util.List;
 import java.util.Optional;
 
@@ -84,12 +85,18 @@ final class LockAdmission {
   /** A server that is down, but not yet dead, holds copies that nobody has repaired. */
   private Optional<String> findUnavailableServer(List<ServerRecord> servers) {
     return servers.stream()
-        .filter(server -> server.getDrained() || !membership.isLive(server))
+        .filter(server -> server.getDrained() || !membership.isLive(server) || isStopping(server))
         .findFirst()
         .map(
             server ->
                 "server '%s' of domain %d is restarting or silent"
                     .formatted(Membership.getName(server), server.getMember().getDomain()));
+  }
+
+  /** After SIGTERM, a server flushes without a lock, and reports its drain only at the end. */
+  private boolean isStopping(ServerRecord server) {
+    return membership.getActivity(server).getHeartbeat().getLoad().getWriteRefusal()
+        == WriteRefusal.WRITE_REFUSAL_DRAINING;
   }
 
   /** If no other domain takes writes, neither a second copy nor headroom can be waited for. */

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -99,6 +100,7 @@ public final class MaintenanceLocks {
       }
     } else {
       renewLock(existing, servers, requested.getTtlMillis());
+      lockCurrentIncarnations(lockId, servers, request.getDrainRestarted());
     }
     Optional<String> drainObstacle = findDrainObstacle(servers);
     return AcquireLockResponse.newBuilder()
@@ -119,6 +121,8 @@ public final class MaintenanceLocks {
         putLock(lock.toBuilder().setReleasing(true).build());
         blockingReason = advanceRelease(lock);
       }
+    } else if (!request.getForce()) {
+      blockingReason = verifyUnlockedServers(request.getServersList());
     }
     return ReleaseLockResponse.newBuilder()
         .setReleased(blockingReason.isEmpty())
@@ -142,6 +146,7 @@ public final class MaintenanceLocks {
           "Lock {} holds {}", lock.getLockId(), servers.stream().map(Membership::getName).toList());
       renewedMillisById.put(lock.getLockId(), clock.getMillis());
       acquiredMillisById.put(lock.getLockId(), clock.getMillis());
+      servers.forEach(server -> verifier.forget(Membership.getId(server)));
       putLock(lock.setDomain(servers.get(0).getMember().getDomain()).build());
     }
     return blockingReason;
@@ -166,7 +171,6 @@ public final class MaintenanceLocks {
       writer.write(
           Change.newBuilder().setPutLock(lock.toBuilder().clearServers().addAllServers(remaining)));
     }
-    verifier.forget(serverId);
     ServerRecord server = getServer(serverId);
     // A server that has not returned has used up its time, so its repair starts now.
     membership.putServer(
@@ -176,6 +180,11 @@ public final class MaintenanceLocks {
 
   public void removeLock(LockRecord lock) {
     listServerIds(lock).forEach(this::unlockServer);
+  }
+
+  /** Makes the drain orders of the upgrade's lock, if there is one, name {@code version}. */
+  public void setTargetVersion(String version) {
+    editLockedServers(UPGRADE_LOCK_ID, entry -> entry.setTargetVersion(version));
   }
 
   /** Ends the external locks that have expired or have passed verification. */
@@ -257,6 +266,31 @@ public final class MaintenanceLocks {
     putLock(lock.toBuilder().setTtlMillis(ttlMillis).build());
   }
 
+  /** A lock's drain orders name incarnations, so they do not reach a server that has restarted. */
+  private void lockCurrentIncarnations(
+      String lockId, List<ServerRecord> servers, boolean drainRestarted) {
+    List<String> restartedNames =
+        servers.stream()
+            .filter(server -> membership.findDrainTarget(server) == null)
+            .map(Membership::getName)
+            .toList();
+    if (!restartedNames.isEmpty() && !drainRestarted) {
+      throw Checks.newPreconditionFailure(
+          "lock '%s' is renewed, but %s restarted under it and may not be stopped; release it first"
+              .formatted(lockId, restartedNames));
+    }
+    editLockedServers(lockId, entry -> newLockedServer(getServer(entry.getServerId())));
+  }
+
+  private void editLockedServers(String lockId, UnaryOperator<LockedServer.Builder> edit) {
+    LockRecord lock = state.findLock(lockId);
+    if (lock != null) {
+      LockRecord.Builder edited = lock.toBuilder().clearServers();
+      lock.getServersList().forEach(entry -> edited.addServers(edit.apply(entry.toBuilder())));
+      putLock(edited.build());
+    }
+  }
+
   private void putLock(LockRecord lock) {
     if (!lock.equals(state.findLock(lock.getLockId()))) {
       writer.write(Change.newBuilder().setPutLock(lock));
@@ -268,17 +302,35 @@ public final class MaintenanceLocks {
 
   /** Ends {@code lock} if all its servers pass verification, or returns why one has not. */
   private Optional<String> advanceRelease(LockRecord lock) {
-    List<String> obstacles = new ArrayList<>();
-    for (int serverId : listServerIds(lock)) {
-      VerificationResult result = verifier.verify(getServer(serverId));
-      if (!result.equals(VerificationResult.PASSED)) {
-        obstacles.add(
-            "server '" + Membership.getName(getServer(serverId)) + "' " + result.reason());
-      }
-    }
-    if (obstacles.isEmpty()) {
+    Optional<String> obstacle =
+        findVerificationObstacle(listServerIds(lock).stream().map(this::getServer).toList());
+    if (obstacle.isEmpty()) {
       LOG.info("Lock {} is released", lock.getLockId());
       removeLock(lock);
+    }
+    return obstacle;
+  }
+
+  /** A lock also ends by expiry or force, so its absence says nothing about its servers. */
+  private Optional<String> verifyUnlockedServers(List<String> names) {
+    List<ServerRecord> servers = names.stream().map(membership::resolveServer).toList();
+    for (ServerRecord server : servers) {
+      if (server.getDead()) {
+        throw Checks.newPreconditionFailure(
+            "server '%s' did not return while its lock lasted, and is dead"
+                .formatted(Membership.getName(server)));
+      }
+    }
+    return findVerificationObstacle(servers);
+  }
+
+  private Optional<String> findVerificationObstacle(List<ServerRecord> servers) {
+    List<String> obstacles = new ArrayList<>();
+    for (ServerRecord server : servers) {
+      VerificationResult result = verifier.verify(server);
+      if (!result.equals(VerificationResult.PASSED)) {
+        obstacles.add("server '" + Membership.getName(server) + "' " + result.reason());
+      }
     }
     return obstacles.stream().findFirst();
   }
@@ -288,18 +340,13 @@ public final class MaintenanceLocks {
         .or(
             () ->
                 servers.stream()
-                    .filter(server -> membership.findDrainTarget(server) != null)
                     .flatMap(server -> admission.findExitObstacle(server).stream())
                     .findFirst());
   }
 
   private Optional<String> findFlushObstacle(List<ServerRecord> servers) {
     return servers.stream()
-        .filter(
-            server ->
-                !server.getDrained()
-                    && !server.getDead()
-                    && membership.findDrainTarget(server) != null)
+        .filter(server -> !server.getDrained() && !server.getDead())
         .findFirst()
         .map(
             server -> {

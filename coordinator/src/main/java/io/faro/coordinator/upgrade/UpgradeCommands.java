@@ -4,6 +4,7 @@ import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.maintenance.MaintenanceLocks;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.LockRecord;
+import io.faro.coordinator.proto.LockedServer;
 import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
@@ -19,6 +20,7 @@ import io.faro.transport.proto.TargetVersionResponse;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
+import io.faro.transport.proto.UpgradeWave;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -182,12 +184,34 @@ public final class UpgradeCommands {
             .setFinalizedVersion(version)
             .setWaveSize(previous.getWaveSize())
             .addAllSteps(steps);
-    LockRecord lock = state.findLock(MaintenanceLocks.UPGRADE_LOCK_ID);
-    if (lock != null) {
-      locks.removeLock(lock);
-    }
+    continueWave(status);
+    locks.setTargetVersion(version);
     LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), version);
     writeUpgrade(upgrade.setStatus(status).clearWaveLimit());
+  }
+
+  /**
+   * Makes a wave in progress the first wave of {@code rollback}. Its servers may already be down,
+   * so they keep their lock until they return.
+   */
+  private void continueWave(UpgradeStatus.Builder rollback) {
+    LockRecord lock = state.findLock(MaintenanceLocks.UPGRADE_LOCK_ID);
+    if (lock == null) {
+      return;
+    }
+    UpgradeWave.Builder wave =
+        UpgradeWave.newBuilder()
+            .setDomain(lock.getDomain())
+            .setStartEpochMillis(clock.getEpochMillis());
+    for (UpgradeStep.Builder step : rollback.getStepsBuilderList()) {
+      LockedServer entry = ClusterState.findLockedServer(lock, step.getServerId());
+      if (entry != null) {
+        wave.addServerIds(step.getServerId());
+        step.setState(StepState.STEP_STATE_RESTARTING)
+            .setDrainedIncarnation(entry.getIncarnation());
+      }
+    }
+    rollback.addWaves(wave);
   }
 
   /** Lets servers write the newest disk format that all of them support. */
@@ -260,6 +284,7 @@ public final class UpgradeCommands {
                 step.toBuilder()
                     .setTargetVersion(version)
                     .setRetry(unverifiedNames.contains(step.getName()))
+                    .setEarlierOrderPending(unverifiedNames.contains(step.getName()))
                     .build())
         .toList();
   }

@@ -13,6 +13,7 @@ import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.placement.Waves;
+import io.faro.transport.DiskReports;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,6 +46,13 @@ public final class UpgradeController {
    * finish before the next wave starts.
    */
   private static final int WAVE_SPACING_FACTOR = 2;
+
+  /** A server that is removed and joins again has its name, but another id. */
+  private record ProcessKey(int serverId, String name) {
+    static ProcessKey of(UpgradeStepOrBuilder step) {
+      return new ProcessKey(step.getServerId(), step.getName());
+    }
+  }
 
   private final LeaderClock clock;
   private final StateWriter writer;
@@ -128,7 +138,13 @@ public final class UpgradeController {
         step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it was removed");
         continue;
       }
-      editor.applyVerificationResult(step, verifyServer(step, server), timedOut);
+      if (hasFollowedEarlierOrder(step, server)) {
+        step.setState(StepState.STEP_STATE_PENDING)
+            .clearDrainedIncarnation()
+            .clearEarlierOrderPending();
+      } else {
+        editor.applyVerificationResult(step, verifyServer(step, server), timedOut);
+      }
       if (lock != null && step.getState() != StepState.STEP_STATE_RESTARTING) {
         locks.unlockServer(step.getServerId());
       }
@@ -143,6 +159,12 @@ public final class UpgradeController {
     lastWaveEndMillis = clock.getMillis();
     lastProgressMillis = lastWaveEndMillis;
     return false;
+  }
+
+  private boolean hasFollowedEarlierOrder(UpgradeStepOrBuilder step, ServerRecord server) {
+    return step.getEarlierOrderPending()
+        && server.getRegistration().getIncarnation() != step.getDrainedIncarnation()
+        && !runsExpectedVersion(step);
   }
 
   private VerificationResult verifyServer(UpgradeStepOrBuilder step, ServerRecord server) {
@@ -175,6 +197,10 @@ public final class UpgradeController {
         step.setState(StepState.STEP_STATE_DONE);
       }
     }
+    reopenSteps(editor, process -> process.getServerId() != 0);
+    if (!editor.isRunning()) {
+      return;
+    }
     List<List<UpgradeStep.Builder>> waves = planWaves(editor);
     if (!waves.isEmpty()) {
       List<UpgradeStep.Builder> wave = waves.get(0);
@@ -183,7 +209,8 @@ public final class UpgradeController {
             .or(() -> tryStartWave(editor, wave))
             .ifPresent(editor::setWaitingReason);
       }
-    } else if (!coordinatorUpgrader.startNextRestart(editor) && !reopenSteps(editor)) {
+    } else if (!coordinatorUpgrader.startNextRestart(editor)
+        && !reopenSteps(editor, process -> process.getServerId() == 0)) {
       for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
         step.setState(StepState.STEP_STATE_SKIPPED)
             .setDetail("it is dead, decommissioning or removed");
@@ -197,16 +224,18 @@ public final class UpgradeController {
   }
 
   /**
-   * Looks for processes that run another version than the finished plan expects. One that joined
+   * Looks for selected processes that run another version than the plan expects. One that joined
    * meanwhile gets a step, and one that went back fails its step. Returns whether there were any.
    */
-  private boolean reopenSteps(UpgradeEditor editor) {
+  private boolean reopenSteps(UpgradeEditor editor, Predicate<UpgradeStep> selector) {
     String targetVersion = FleetVersions.findCommonTarget(editor.getStatus());
-    Map<String, UpgradeStep.Builder> stepsByName = new HashMap<>();
-    editor.getStatus().getStepsBuilderList().forEach(step -> stepsByName.put(step.getName(), step));
+    Map<ProcessKey, UpgradeStep.Builder> stepsByProcess = new HashMap<>();
+    editor.getStatus().getStepsBuilderList().stream()
+        .filter(step -> step.getState() != StepState.STEP_STATE_SKIPPED)
+        .forEach(step -> stepsByProcess.put(ProcessKey.of(step), step));
     boolean reopened = false;
-    for (UpgradeStep process : versions.listRunningProcesses()) {
-      UpgradeStep.Builder step = stepsByName.get(process.getName());
+    for (UpgradeStep process : versions.listRunningProcesses().stream().filter(selector).toList()) {
+      UpgradeStep.Builder step = stepsByProcess.get(ProcessKey.of(process));
       VerificationResult result =
           VerificationResult.checkVersion(process.getFromVersion(), targetVersion);
       if (result.equals(VerificationResult.PASSED)) {
@@ -280,7 +309,18 @@ public final class UpgradeController {
         .map(this::getServer)
         .filter(server -> !membership.isLive(server) || server.getDrained())
         .findFirst()
-        .map(server -> "server '" + Membership.getName(server) + "' is restarting or silent");
+        .map(server -> "server '" + Membership.getName(server) + "' is restarting or silent")
+        .or(() -> wave.stream().map(this::getServer).flatMap(this::describeHungDisks).findFirst());
+  }
+
+  /** A process with a thread in uninterruptible I/O closes its ports, but cannot exit. */
+  private Stream<String> describeHungDisks(ServerRecord server) {
+    return membership.getActivity(server).getHeartbeat().getLoad().getDisksList().stream()
+        .filter(disk -> membership.isLive(server) && DiskReports.isHung(disk))
+        .map(
+            disk ->
+                "server '%s' could not exit, because its disk %s hangs"
+                    .formatted(Membership.getName(server), disk.getPath()));
   }
 
   private Optional<String> tryStartWave(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {

@@ -18,6 +18,7 @@ import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.TargetVersionRequest;
+import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
@@ -36,6 +37,8 @@ final class FakeServer {
   Set<String> installedVersions = Set.of("1", "2");
   Set<String> unstartableVersions = Set.of();
   boolean supervised = true;
+  boolean asksBeforeFirstStart = true;
+  WriteRefusal writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
   String mountPoint = "/mnt/disk";
   boolean checksVersions = true;
   CompletableFuture<Empty> checkResult =
@@ -172,6 +175,7 @@ final class FakeServer {
                 ServerLoad.newBuilder()
                     .setBufferCapacityBytes(100)
                     .setDirtyBytes(dirtyBytes)
+                    .setWriteRefusal(writeRefusal)
                     .setRetainedBytes(retainedBytes)
                     .addDisks(disk));
     if (lastResponse.getSendInventory()) {
@@ -244,7 +248,9 @@ final class FakeServer {
                             TargetVersionRequest.newBuilder().setName(name).build()))
                 .handle(
                     (response, failure) ->
-                        failure != null || response.getTargetVersion().isEmpty()
+                        failure != null
+                                || !asksBeforeFirstStart
+                                || response.getTargetVersion().isEmpty()
                             ? orderedVersion
                             : response.getTargetVersion())
                 .thenAccept(

@@ -9,6 +9,7 @@ import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
+import io.faro.transport.proto.WriteRefusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -118,6 +119,62 @@ class MaintenanceLocksTest {
     cluster.runSeconds(3);
     assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_DEAD);
     assertThat(cluster.getStatus().getLocksList()).isEmpty();
+  }
+
+  @Test
+  void restartedServerIsNotReportedAsDrained() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.terminate();
+    server.start();
+    cluster.runSeconds(30);
+
+    assertThatThrownBy(() -> acquire("s1")).hasMessageContaining("[s1] restarted under it");
+    assertThat(cluster.getStatus().getLocks(0).getRemainingMillis()).isGreaterThan(59_000);
+    cluster.runSeconds(2);
+    assertThat(server.drained).as("a renewal drains no finished server").isFalse();
+  }
+
+  @Test
+  void serverThatCrashesDuringItsDrainDrainsAgain() {
+    server.drainFailure = "disk hangs";
+    acquire("s1");
+    server.crash();
+    server.drainFailure = "";
+    server.start();
+    cluster.runSeconds(2);
+    AcquireLockRequest waiting =
+        AcquireLockRequest.newBuilder().addServers("s1").setDrainRestarted(true).build();
+
+    assertThat(cluster.call(leader -> leader.locks.acquireLock(waiting)).getDrained()).isFalse();
+    cluster.runSeconds(2);
+    assertThat(cluster.call(leader -> leader.locks.acquireLock(waiting)).getDrained()).isTrue();
+    assertThat(server.drained).isTrue();
+  }
+
+  @Test
+  void expiredLockDoesNotCountAsReleased() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.terminate();
+    assertThat(release("s1").getReleased()).isFalse();
+    cluster.runSeconds(65);
+    assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' did not return");
+
+    server.probeFailure = "disk error";
+    server.start();
+    cluster.runSeconds(2);
+    release("s1");
+    cluster.runSeconds(1);
+    assertThat(release("s1").getWaitingReason()).contains("disk error");
+  }
+
+  @Test
+  void admissionWaitsForAServerThatFlushesAfterSigterm() {
+    cluster.servers.get(5).writeRefusal = WriteRefusal.WRITE_REFUSAL_DRAINING;
+    cluster.runSeconds(2);
+
+    assertThat(acquire("s1").getWaitingReason()).contains("'s6' of domain 5 is restarting");
   }
 
   private AcquireLockResponse acquire(String... names) {

@@ -8,6 +8,8 @@ import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.UpgradeState;
@@ -143,6 +145,65 @@ class UpgradeVersionsTest {
     start("", 0);
     assertThatThrownBy(() -> runCommand(UpgradeCommands::finalizeUpgrade))
         .hasMessageContaining("versions [2, 1]");
+  }
+
+  @Test
+  void rollbackKeepsTheLockOfAServerThatIsDownAndThenRestartsItAgain() {
+    first.restartDelay = Duration.ofSeconds(100);
+    first.asksBeforeFirstStart = false;
+    start("2", 0);
+    cluster.call(leader -> leader.runUpgradeCommand(UpgradeCommands::rollBackUpgrade));
+    first.restartDelay = Duration.ofSeconds(1);
+    for (int second = 0; second < 60; second++) {
+      assertThat(cluster.getStatus(first).getStatus())
+          .isNotEqualTo(MemberStatus.MEMBER_STATUS_DEAD);
+      cluster.runSeconds(1);
+    }
+
+    assertVersions("1");
+    assertThat(cluster.drainExits).containsExactly(first, first);
+    assertThat(cluster.getStatus(first).getRepairEpoch()).isZero();
+  }
+
+  @Test
+  void noWaveStartsAfterAServerHasReturnedToThePreviousVersion() {
+    start("2", 1);
+    first.terminate();
+    first.version = "1";
+    first.start();
+    cluster.runSeconds(2);
+    resume();
+
+    assertThat(getUpgrade().getFailed()).isTrue();
+    assertThat(cluster.drainExits).containsExactly(first);
+  }
+
+  @Test
+  void serverThatJoinsUnderTheNameOfARemovedOneIsUpgraded() {
+    start("2", 1);
+    last.crash();
+    RemoveServerRequest removal =
+        RemoveServerRequest.newBuilder().setServer(last.name).setForce(true).build();
+    cluster.call(leader -> leader.serverAdministration.removeServer(removal));
+    last.serverId = 0;
+    last.start();
+    cluster.runSeconds(2);
+    resume();
+
+    assertVersions("2");
+  }
+
+  @Test
+  void waveWaitsWhileADiskOfItsServerHangs() {
+    first.disk = first.disk.toBuilder().setPath("/ssd").setState("hung").build();
+    cluster.runSeconds(2);
+    start("2", 0);
+    assertThat(cluster.drainExits).isEmpty();
+    assertThat(getUpgrade().getWaitingReason()).contains("'s1'", "disk /ssd hangs");
+
+    first.disk = first.disk.toBuilder().setState("healthy").build();
+    cluster.runSeconds(60);
+    assertVersions("2");
   }
 
   private void assertVersions(String expectedVersion) {

@@ -1,0 +1,114 @@
+package io.faro.cli;
+
+import static io.faro.cli.support.CommandResult.runAdmin;
+import static io.faro.cli.support.CommandResult.startAdmin;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalNode;
+import io.faro.cli.support.Clusters;
+import io.faro.cli.support.CommandResult;
+import io.faro.cli.support.TestApplication;
+import io.faro.testing.support.Processes;
+import io.faro.transport.proto.MemberStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Maintenance commands report success only for what has happened to the named server. */
+class MaintenanceIT {
+  private static final String STOP_SERVERS =
+      "for name; do kill $(cat \"$(dirname \"$0\")/$name/node.pid\"); done";
+
+  @TempDir Path directory;
+  private LocalCluster cluster;
+  private LocalNode server;
+
+  @BeforeEach
+  void startCluster() throws Exception {
+    cluster = LocalCluster.start(Clusters.createSpec(directory).serverCount(3).build());
+    server = cluster.getNode("server-1");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void expiredLockIsNotARestart() throws IOException {
+    runAdmin(cluster, "maintenance run server-1 --ttl 2s --command true")
+        .assertFailure(1, "'server-1' did not return from a restart");
+    runAdmin(cluster, "maintenance release server-1 --after-restart").assertFailure(1, "expired");
+    runAdmin(cluster, "maintenance release --lock lock-1").assertFailure(1, "expired");
+
+    runAdmin(
+            cluster,
+            "maintenance run server-1 --ttl 5s --timeout 5s --command " + writeScript("sleep 600"))
+        .assertFailure(4, "has not exited");
+    assertThat(server.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatedRunDrainsAndAwaitsTheCurrentProcess() throws Exception {
+    runAdmin(cluster, "maintenance run server-1 --command " + writeScript(STOP_SERVERS, "exit 9"))
+        .assertFailure(1, "code 9");
+    await().atMost(Duration.ofMinutes(1)).until(() -> server.getStartCount() == 2);
+    cluster.awaitServing();
+    runAdmin(cluster, "maintenance acquire server-1").assertFailure(1, "restarted under it");
+
+    runAdmin(cluster, "maintenance run server-1 --timeout 10s --command true")
+        .assertFailure(4, "[server-1] to restart");
+    assertThat(getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_MAINTENANCE);
+
+    Path pidFile = directory.resolve("child.pid");
+    Path script = writeScript("sleep 600 & echo $! >" + pidFile, STOP_SERVERS, "sleep 1");
+    runAdmin(cluster, "maintenance run server-1 --command " + script).assertSuccess();
+    assertThat(server.getStartCount()).isEqualTo(3);
+    assertThat(ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip())))
+        .as("the background child, which run does not wait for")
+        .hasValueSatisfying(child -> assertThat(child.destroy()).isTrue());
+  }
+
+  @Test
+  void waitingForADecommissionDoesNotUndoItsCancellation() throws Exception {
+    try (TestApplication application = new TestApplication(cluster.getClientProperties(), "job")) {
+      application.writeShuffle();
+      // The copies cannot finish while their receivers are down.
+      for (LocalNode receiver : cluster.getServers().subList(1, 3)) {
+        receiver.hold();
+        receiver.findProcess().ifPresent(Processes::terminate);
+      }
+      CompletableFuture<CommandResult> waiting =
+          startAdmin(cluster, "server decommission server-1 --wait --timeout 1m");
+      await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_DECOMMISSIONING);
+
+      runAdmin(cluster, "server decommission server-1 --cancel").assertSuccess();
+
+      waiting.join().assertFailure(1, "cancelled");
+      assertThat(getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_ACTIVE);
+    }
+  }
+
+  private MemberStatus getStatus() {
+    return cluster.getAdminClient().getStatus().getServersList().stream()
+        .filter(status -> status.getName().equals(server.getName()))
+        .findFirst()
+        .orElseThrow()
+        .getStatus();
+  }
+
+  private Path writeScript(String... lines) throws IOException {
+    Path script = directory.resolve("restart");
+    Files.writeString(script, "#!/bin/sh\n" + String.join("\n", lines) + "\n");
+    return Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+  }
+}
