@@ -60,15 +60,22 @@ final class ApplicationSession {
 
   /**
    * Keeps the session open until {@code end}. If it closes first, {@code abort} runs on the loop.
+   * If it is closed already, the loop may have ended, so {@code abort} runs at once. The user must
+   * therefore not have started yet.
    */
-  synchronized void addUser(CompletableFuture<?> end, Consumer<FaroException> abort) {
-    FaroException reason = closeReason;
-    if (reason != null) {
-      context.loop().execute(() -> abort.accept(reason));
-      return;
+  void addUser(CompletableFuture<?> end, Consumer<FaroException> abort) {
+    FaroException reason;
+    synchronized (this) {
+      reason = closeReason;
+      if (reason == null) {
+        abortActions.add(abort);
+      }
     }
-    abortActions.add(abort);
-    end.whenComplete((ignored, failure) -> removeUser(abort));
+    if (reason == null) {
+      end.whenComplete((ignored, failure) -> removeUser(abort));
+    } else {
+      abort.accept(reason);
+    }
   }
 
   /** Keeps the session open for an application that this client drives, until {@link #close}. */

@@ -22,16 +22,20 @@ public final class Blocking {
   /**
    * Returns the value of {@code future}, or throws its {@link FaroException}.
    *
-   * @param cancellationCheck runs on this thread every 100 ms, and throws to end the wait
+   * @param cancellationCheck runs on this thread before the wait and every 100 ms, and throws to
+   *     end the wait
    * @throws InterruptedIOException if the thread is interrupted; its interrupt status stays set
    */
   public static <T> T await(CompletableFuture<T> future, Runnable cancellationCheck)
       throws IOException {
     while (true) {
+      if (!future.isDone()) {
+        cancellationCheck.run();
+      }
       try {
         return future.get(CANCELLATION_CHECK_MILLIS, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
-        cancellationCheck.run();
+        // The next iteration checks for cancellation.
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("interrupted while waiting for Faro");

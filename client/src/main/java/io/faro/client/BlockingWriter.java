@@ -29,20 +29,28 @@ public final class BlockingWriter implements AutoCloseable {
     write(partition, ByteBuffer.wrap(data, offset, length));
   }
 
-  /** Appends and consumes the remaining bytes of {@code data}. */
+  /**
+   * Appends and consumes the remaining bytes of {@code data}. If it throws after it has appended a
+   * part of them, as for an interrupt, the attempt is aborted.
+   */
   public void write(int partition, ByteBuffer data) throws IOException {
+    int start = data.position();
     int limit = data.limit();
-    do {
-      if (!writer.isWritable()) {
-        Blocking.await(writer.whenWritable(), cancellationCheck);
-      }
-      data.limit(data.position() + Math.min(data.remaining(), Limits.MAX_BLOCK_PAYLOAD_BYTES));
-      try {
+    try {
+      do {
+        if (!writer.isWritable()) {
+          Blocking.await(writer.whenWritable(), cancellationCheck);
+        }
+        data.limit(data.position() + Math.min(data.remaining(), Limits.MAX_BLOCK_PAYLOAD_BYTES));
         writer.write(partition, data);
-      } finally {
         data.limit(limit);
+      } while (data.hasRemaining());
+    } finally {
+      data.limit(limit);
+      if (data.position() > start && data.hasRemaining()) {
+        writer.close();
       }
-    } while (data.hasRemaining());
+    }
   }
 
   /** See {@link MapWriter#finishPartition}. */

@@ -140,7 +140,8 @@ public final class FaroClient implements AutoCloseable {
    * server lists. After a {@link MissingDataException}, a driver uses it to recompute all affected
    * maps at once. It transfers only indexes, and so does not find corrupt blocks.
    *
-   * @param timeout how long to wait for unavailable servers
+   * @param timeout how long to wait for unavailable servers. The search always waits for the
+   *     answers of the available ones.
    */
   public CompletableFuture<long[]> findMissingAttempts(
       ShuffleHandle handle, ReadRequest request, Duration timeout) {
@@ -159,7 +160,8 @@ public final class FaroClient implements AutoCloseable {
 
   /**
    * Fails the open writers and readers, and stops renewing leases; it ends no application. A client
-   * from {@link #open} also waits for its threads, so no callback of its futures may close it.
+   * from {@link #open} also fails its pending coordinator calls. It waits for its threads, so no
+   * callback of its futures may close it.
    */
   @Override
   public void close() {
@@ -190,6 +192,7 @@ public final class FaroClient implements AutoCloseable {
       closed.join();
       context.network().close();
       context.platform().close();
+      context.pendingFutures().failAll(new FaroException("the client is closed"));
     }
   }
 

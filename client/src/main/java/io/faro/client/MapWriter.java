@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Writes the output of one map attempt. No method blocks; {@link BlockingWriter} does. One thread
  * at a time writes, and any thread may close. Futures fail with a {@link FaroException}, and may
- * complete on the client's event loop.
+ * complete on the client's event loop. An {@link Error} in any method fails the attempt.
  */
 public interface MapWriter extends AutoCloseable {
   /**

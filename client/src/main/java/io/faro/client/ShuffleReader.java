@@ -16,6 +16,8 @@ public interface ShuffleReader extends AutoCloseable {
    *
    * <p>The future is complete already, or completes on the client's event loop. It fails with
    * {@link DataLossException}, {@link DataUnavailableException} or another {@link FaroException}.
+   * If the caller completes it, as by {@code cancel} or {@code orTimeout}, every later call fails.
+   * To limit a wait and continue, wait for the same future again.
    */
   CompletableFuture<Optional<BlockBatch>> readBatch();
 

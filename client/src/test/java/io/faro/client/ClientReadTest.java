@@ -355,15 +355,16 @@ class ClientReadTest extends ClientTestBase {
   }
 
   @Test
-  void reportsLossWhileWavesKeepOneServerDown() {
+  void reportsLossBetweenTwoWaves() {
     startCluster(5);
     commitAttempt(0, 100);
     servers.forEach(server -> server.blocks.clear());
     getServer(4).stop();
     RecordedRead read = startRead(client);
     scheduler.runFor(Duration.ofSeconds(90));
-    getServer(5).stop();
     getServer(4).start();
+    getServer(5).drain();
+    scheduler.schedule(SECOND, getServer(5)::stop);
 
     awaitFailure(read.result, Duration.ofSeconds(2), DataLossException.class);
   }

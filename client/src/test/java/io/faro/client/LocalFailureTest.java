@@ -1,6 +1,7 @@
 package io.faro.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
@@ -69,6 +70,51 @@ class LocalFailureTest extends ClientTestBase {
 
       failsAllocations = false;
       assertComplete(startRead(failingClient), SECOND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"write", "flush", "commit"})
+  void anErrorInAWriterMethodFailsTheAttempt(String method) {
+    startCluster(3);
+    try (FaroClient failingClient = newFailingClient()) {
+      MapWriter writer = failingClient.newWriter(handle, 0);
+      // The flush and the commit merge these records in a new buffer.
+      for (int record = 0; record < 10; record++) {
+        writeRandomBytes(writer, 0, record % 2, 10);
+      }
+
+      failsAllocations = true;
+      assertThatThrownBy(
+              () -> {
+                switch (method) {
+                  case "write" -> writeRandomBytes(writer, 0, 0, 5000);
+                  case "flush" -> writer.flush();
+                  default -> writer.commit();
+                }
+              })
+          .isInstanceOf(OutOfMemoryError.class);
+      failsAllocations = false;
+
+      assertLocalFailure(writer.flush());
+      if (!method.equals("commit")) {
+        assertLocalFailure(writer.commit());
+      }
+    }
+  }
+
+  @Test
+  void anErrorInReadBatchFailsTheRead() {
+    startCluster(3);
+    commitAttempt(0, 12_000);
+    try (FaroClient failingClient = newFailingClient()) {
+      ShuffleReader reader = failingClient.newReader(handle, newRequest(0, 4));
+      scheduler.runFor(SECOND);
+
+      failsNextSubmission = true;
+      assertThatThrownBy(reader::readBatch).isInstanceOf(OutOfMemoryError.class);
+
+      assertLocalFailure(reader.readBatch());
     }
   }
 

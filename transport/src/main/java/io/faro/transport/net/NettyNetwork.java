@@ -66,6 +66,10 @@ public final class NettyNetwork implements Network {
   @Override
   public void connect(Address address, Function<ByteStream, StreamHandler> handlerFactory) {
     if (group.isShuttingDown()) {
+      // No I/O thread would run the handler.
+      handlerFactory
+          .apply(new FailedStream(new NettyLoop(group.next()), address))
+          .onClosed("the network is closed");
       return;
     }
     Channel channel;

@@ -19,6 +19,7 @@ public record ClientContext(
     ClientListener listener,
     ClientMetrics metrics,
     LateServers lateServers,
+    PendingFutures pendingFutures,
     long originNanos) {
   public static ClientContext create(
       Platform platform,
@@ -35,6 +36,7 @@ public record ClientContext(
         listener,
         new ClientMetrics(),
         new LateServers(),
+        new PendingFutures(),
         originNanos);
   }
 

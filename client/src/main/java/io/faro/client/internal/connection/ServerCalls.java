@@ -34,6 +34,7 @@ public final class ServerCalls {
   private final Supplier<String> problemSupplier;
   private int pendingCallCount;
   private long lastResponseNanos;
+  private long lastAnsweredRequestNanos;
 
   /** {@code problemSupplier} gives the error message of a call that has no connection. */
   ServerCalls(
@@ -55,6 +56,7 @@ public final class ServerCalls {
   public <Q extends MessageLite, R extends MessageLite> void callWithoutTimeout(
       Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
     runOnReply(
+        context.getNanos(),
         startCall(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME)
             .thenApply(ServerCalls::discardPayload),
         onSuccess,
@@ -75,6 +77,7 @@ public final class ServerCalls {
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
     runOnReply(
+        context.getNanos(),
         startCall(method, request, payload, context.settings().requestTimeout()).thenApply(decoder),
         onSuccess,
         onFailure);
@@ -97,6 +100,7 @@ public final class ServerCalls {
       Consumer<RpcException> onFailure) {
     Duration stallTimeout =
         Collections.max(List.of(context.settings().requestTimeout(), MIN_STALL_TIMEOUT));
+    long requestNanos = context.getNanos();
     RpcConnection connection = connectionSupplier.get();
     CompletableFuture<Reply<R>> reply =
         connection == null
@@ -104,6 +108,7 @@ public final class ServerCalls {
             : connection.callQueued(method, request, stallTimeout);
     AtomicBoolean cancelled = new AtomicBoolean();
     runOnReply(
+        requestNanos,
         reply.thenApply(decoder),
         result -> (cancelled.get() ? discard : onSuccess).accept(result),
         failure -> {
@@ -144,6 +149,10 @@ public final class ServerCalls {
     return lastResponseNanos;
   }
 
+  long getLastAnsweredRequestNanos() {
+    return lastAnsweredRequestNanos;
+  }
+
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> startCall(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
     RpcConnection connection = connectionSupplier.get();
@@ -156,7 +165,10 @@ public final class ServerCalls {
   }
 
   private <T> void runOnReply(
-      CompletableFuture<T> reply, Consumer<T> onSuccess, Consumer<RpcException> onFailure) {
+      long requestNanos,
+      CompletableFuture<T> reply,
+      Consumer<T> onSuccess,
+      Consumer<RpcException> onFailure) {
     pendingCallCount++;
     context.runOnCompletion(
         reply,
@@ -164,6 +176,7 @@ public final class ServerCalls {
           pendingCallCount--;
           if (failure == null) {
             lastResponseNanos = context.getNanos();
+            lastAnsweredRequestNanos = Math.max(lastAnsweredRequestNanos, requestNanos);
             onSuccess.accept(result);
           } else {
             onFailure.accept(RpcException.from(failure));

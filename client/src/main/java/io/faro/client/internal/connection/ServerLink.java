@@ -166,6 +166,14 @@ public final class ServerLink {
     return calls.getLastResponseNanos();
   }
 
+  /**
+   * Returns the latest time at which the server is known to have been alive. That is the start of a
+   * request, because its response may have waited in the network or during a pause of this process.
+   */
+  public long getLastAliveNanos() {
+    return calls.getLastAnsweredRequestNanos();
+  }
+
   /** Returns whether a connection has been opening for less than {@code maxAge}. */
   public boolean isConnecting(Duration maxAge) {
     return state == State.CONNECTING && probing && !context.hasElapsed(probeStartNanos, maxAge);
@@ -221,7 +229,8 @@ public final class ServerLink {
     return probing && context.hasElapsed(probeStartNanos, minAge);
   }
 
-  private void probe() {
+  /** Connects if necessary and asks for the phase, unless a probe is in progress. */
+  public void probe() {
     if (probing || closed) {
       return;
     }

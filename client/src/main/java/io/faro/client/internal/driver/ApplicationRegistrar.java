@@ -64,7 +64,7 @@ public record ApplicationRegistrar(
             .setDiskDurability(info.durability() == Durability.DISK)
             .build();
     CoordinatorClient coordinators = newCoordinatorClient(addresses, clientCredential);
-    CompletableFuture<Application> result = new CompletableFuture<>();
+    CompletableFuture<Application> result = context.pendingFutures().add(new CompletableFuture<>());
     coordinators
         .call(Methods.REGISTER_APPLICATION, request, context.settings().requestTimeout())
         .thenApplyAsync(

@@ -150,7 +150,7 @@ public final class LeasedApplication implements Application {
                 }
               });
     }
-    return deletion.recorded();
+    return context.pendingFutures().add(deletion.recorded());
   }
 
   @Override
@@ -185,8 +185,11 @@ public final class LeasedApplication implements Application {
     if (context.getNanos() < nextLeaseCheckNanos) {
       return CompletableFuture.completedFuture(this);
     }
-    return CompletableFuture.supplyAsync(this::checkLease, context.loop())
-        .thenCompose(check -> check)
+    return context
+        .pendingFutures()
+        .add(
+            CompletableFuture.supplyAsync(this::checkLease, context.loop())
+                .thenCompose(check -> check))
         .thenCompose(
             ignored -> hasEnded() ? ensureRegistered() : CompletableFuture.completedFuture(this));
   }
@@ -217,7 +220,7 @@ public final class LeasedApplication implements Application {
                                     "cannot end application " + getApplicationId(), failure)));
               }
             });
-    return ended;
+    return context.pendingFutures().add(ended);
   }
 
   /** Stops renewing, so that the lease expires. It must run on the client's loop. */

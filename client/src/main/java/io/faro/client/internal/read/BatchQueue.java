@@ -14,14 +14,21 @@ import org.jspecify.annotations.Nullable;
  * the read's end without a thread switch. Thread-safe; futures complete with no lock held.
  */
 final class BatchQueue {
+  private record Delivery(
+      CompletableFuture<Optional<BlockBatch>> take, Optional<BlockBatch> result) {
+    boolean hasSucceeded() {
+      return take.isDone() && !take.isCompletedExceptionally() && result.equals(take.join());
+    }
+  }
+
   private final ClientContext context;
   private final Queue<BlockBatch> batches = new ArrayDeque<>();
   private final CompletableFuture<Void> produced = new CompletableFuture<>();
   private final CompletableFuture<Void> drained = new CompletableFuture<>();
   private @Nullable CompletableFuture<Optional<BlockBatch>> pendingTake;
 
-  /** The take that {@link #add} is about to complete, and that the caller can still cancel. */
-  private @Nullable CompletableFuture<Optional<BlockBatch>> completingTake;
+  /** Set while {@link #add} completes a take, which the caller can still complete first. */
+  private @Nullable Delivery delivery;
 
   private @Nullable FaroException failure;
   private long waitStartNanos = WaitBudget.NO_WAIT;
@@ -63,11 +70,13 @@ final class BatchQueue {
   CompletableFuture<Optional<BlockBatch>> take() {
     BlockBatch batch;
     synchronized (this) {
-      if (pendingTake != null) {
+      CompletableFuture<?> previousTake =
+          pendingTake == null && delivery != null ? delivery.take : pendingTake;
+      if (previousTake != null && !previousTake.isDone()) {
         throw new IllegalStateException("the previous readBatch call is still pending");
       }
-      if (completingTake != null && completingTake.isCancelled()) {
-        return CompletableFuture.failedFuture(new FaroException("the read was cancelled"));
+      if (pendingTake != null || (delivery != null && !delivery.hasSucceeded())) {
+        return CompletableFuture.failedFuture(newCancellationFailure());
       }
       if (failure != null) {
         return CompletableFuture.failedFuture(failure);
@@ -83,28 +92,35 @@ final class BatchQueue {
     return CompletableFuture.completedFuture(Optional.ofNullable(batch));
   }
 
-  /** Takes ownership of {@code batch}. Returns false if the caller had cancelled its take. */
+  /**
+   * Takes ownership of {@code batch}. Returns false if the caller has itself completed its take, as
+   * by {@code cancel} or {@code orTimeout}. The batch is then dropped, and every later take fails.
+   */
   boolean add(@Nullable BlockBatch batch, boolean last) {
-    CompletableFuture<Optional<BlockBatch>> take;
+    Delivery current;
     synchronized (this) {
-      take = removePendingTake();
-      completingTake = take;
-      hasLastBatch = last;
-      if (take == null && batch != null) {
+      current = pendingTake == null ? null : new Delivery(pendingTake, Optional.ofNullable(batch));
+      delivery = current;
+      removePendingTake();
+      if (current == null && batch != null) {
         batches.add(batch);
       }
+      hasLastBatch = last;
     }
     reportEnd();
-    if (take != null && !take.complete(Optional.ofNullable(batch))) {
-      if (batch != null) {
-        batch.close();
-      }
+    if (current != null && !current.take.complete(current.result)) {
+      current.result.ifPresent(BlockBatch::close);
       return false;
     }
     synchronized (this) {
-      completingTake = null;
+      delivery = null;
     }
     return true;
+  }
+
+  static FaroException newCancellationFailure() {
+    return new FaroException(
+        "the read was cancelled: the caller has completed the future of a readBatch call");
   }
 
   /** Frees the batches and fails every later take, unless the caller has taken the last batch. */

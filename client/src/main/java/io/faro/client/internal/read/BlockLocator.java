@@ -25,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it keeps asking the
  * candidates to which repair copies, and adds another every ten seconds. Once all hinted ones have
- * answered, it doubles the depth up to the whole cluster. Loss takes an answer from every member
- * and a second pass over the available ones, because repair can copy a block to a server that has
- * already answered. A change of membership starts over.
+ * answered, it doubles the depth up to the whole cluster. Loss takes two passes, each with a new
+ * answer from every member, because repair can copy a block to a server that has already answered.
+ * In the second one, no server may be down or fail. A change of membership starts over.
  */
 final class BlockLocator implements LocateCall.Listener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
@@ -52,6 +52,9 @@ final class BlockLocator implements LocateCall.Listener {
     default void onSlowServer(int serverId) {}
 
     void onLost();
+
+    /** Called after {@link #stopWaiting}, when only unavailable servers are left to ask. */
+    default void onExhausted() {}
 
     void onFailed(FaroException failure);
   }
@@ -80,6 +83,13 @@ final class BlockLocator implements LocateCall.Listener {
   private long searchStartNanos;
   private long lastRepeatNanos;
   private boolean searchesAllServers;
+
+  /** Whether blocks have been located since {@link #targets} was computed. */
+  private boolean targetsOutdated;
+
+  /** Whether the pass has had to wait for a server, during which blocks may have moved. */
+  private boolean passInterrupted;
+
   private boolean endingPass;
   private boolean delayed;
   private boolean closed;
@@ -126,11 +136,18 @@ final class BlockLocator implements LocateCall.Listener {
     searchesAllServers = true;
   }
 
+  /** Ends the retries of unavailable servers. The available ones are still asked. */
+  void stopWaiting() {
+    history.stopRetries();
+    advanceSearch();
+  }
+
   /** Records that a request to {@code link} failed, so that other servers are asked first. */
   void recordFailure(ServerLink link, RpcException failure) {
     lastProblem = link + ": " + failure.getMessage();
     listener.onSlowServer(link.getServerId());
     history.recordFailure(link.getServerId());
+    passInterrupted = true;
     if (ServerCalls.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));
     } else {
@@ -194,7 +211,7 @@ final class BlockLocator implements LocateCall.Listener {
     }
     inlineBlocks.add(blocks);
     rejections.addAcceptedRanges(call.link.getServerId(), ranges);
-    targets = null;
+    targetsOutdated |= byteCount > 0;
     if (finished || table.isComplete()) {
       removeCall(call, refundsHedge);
       call.cancel();
@@ -208,7 +225,9 @@ final class BlockLocator implements LocateCall.Listener {
         recordUnavailableDisk(call);
       }
     }
-    advanceSearch();
+    if (finished || table.isComplete()) {
+      advanceSearch();
+    }
     listener.onLocated(call.link.getServerId(), byteCount);
   }
 
@@ -244,11 +263,15 @@ final class BlockLocator implements LocateCall.Listener {
 
   /** Sends requests, waits or ends the pass. Returns false if it only extended the search. */
   private boolean runRound() {
-    if (targets == null) {
+    // A new list takes time in proportion to all streams, which is too much for each answer.
+    if (targets == null || (targetsOutdated && history.getPendingCalls().isEmpty())) {
       targets = SearchTarget.listTargets(handle, table.getRequest(), table.listIncompleteStreams());
+      targetsOutdated = false;
     }
+    targets.removeIf(target -> target.isComplete(table));
     SearchRound round = new SearchRound(servers, history, replicated && !searchesAllServers);
     targets.forEach(target -> round.addTarget(target, extraDepth));
+    passInterrupted |= round.serverDown;
     if (round.unavailableServer != null) {
       listener.onSlowServer(round.unavailableServer.getServerId());
     }
@@ -291,7 +314,13 @@ final class BlockLocator implements LocateCall.Listener {
       lastProblem = round.unavailableServer.describeProblem();
     }
     markDelayed();
-    return !repeatIfDue(hasCorruptBlock);
+    if (history.allowsRetries()) {
+      return !repeatIfDue(hasCorruptBlock);
+    }
+    if (history.getPendingCalls().isEmpty() && !round.probing) {
+      listener.onExhausted();
+    }
+    return true;
   }
 
   /** While a holder has a request, every other one is a hedge. */
@@ -384,14 +413,22 @@ final class BlockLocator implements LocateCall.Listener {
           if (!listServerIds(passClusterMap).equals(listServerIds(servers.getClusterMap()))) {
             failedPassCount = 0;
             startPass();
-          } else if (++failedPassCount >= PASSES_BEFORE_LOSS) {
+          } else if (++failedPassCount >= PASSES_BEFORE_LOSS && !passInterrupted) {
             listener.onLost();
           } else {
-            rejections.clearOmittedBlocks();
-            history.expireAllResponses();
-            advanceSearch();
+            startFinalPass();
           }
         });
+  }
+
+  /** The earlier locations of a running read are renewed, so that a loss names all its attempts. */
+  private void startFinalPass() {
+    passInterrupted = false;
+    rejections.clearOmittedBlocks();
+    if (table.hasBeenComplete()) {
+      table.removeAllServers();
+    }
+    startPass();
   }
 
   private static List<Integer> listServerIds(ClusterMap clusterMap) {

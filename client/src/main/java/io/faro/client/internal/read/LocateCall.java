@@ -26,6 +26,9 @@ final class LocateCall {
   /** Their ranges usually fit in one page. */
   private static final int STREAMS_PER_REQUEST = Limits.MAX_FETCH_BLOCKS / 2;
 
+  /** Bounds the responses that wait on the client's loop ahead of its other tasks. */
+  private static final int MAX_PARALLEL_REQUESTS = 16;
+
   /** Receives the events of a call, until it ends or is cancelled. */
   interface Listener {
     /** Takes ownership of {@code blocks}. {@code finished} is true for the call's last page. */
@@ -57,6 +60,9 @@ final class LocateCall {
   private final InlineBlocks inlineBlocks;
   private final Listener listener;
   private Runnable[] cancelActions = {};
+  private int[] streams = {};
+  private int requestedStreamCount;
+  private boolean failOnStall;
   private int pendingRequestCount;
   private int reservedInlineBytes;
 
@@ -99,33 +105,40 @@ final class LocateCall {
   }
 
   void start(int maxInlineBytes, boolean failOnStall) {
-    ReadRequest read = table.getRequest();
-    int[] streams = SearchTarget.listStreams(query.targets);
-    pendingRequestCount = Math.floorDiv(streams.length - 1, STREAMS_PER_REQUEST) + 1;
+    this.failOnStall = failOnStall;
+    streams = SearchTarget.listIncompleteStreams(query.targets, table);
+    pendingRequestCount =
+        Math.min(MAX_PARALLEL_REQUESTS, Math.floorDiv(streams.length - 1, STREAMS_PER_REQUEST) + 1);
     cancelActions = new Runnable[pendingRequestCount];
     // The located blocks of a partly located stream would be transferred again.
     boolean usesInline =
         pendingRequestCount == 1 && Arrays.stream(streams).noneMatch(table::hasLocatedBlocks);
     for (int index = 0; index < cancelActions.length; index++) {
-      int start = index * STREAMS_PER_REQUEST;
-      int[] partitions = new int[Math.min(STREAMS_PER_REQUEST, streams.length - start)];
-      long[] attemptIds = new long[partitions.length];
-      Arrays.setAll(partitions, offset -> read.getPartition(streams[start + offset]));
-      Arrays.setAll(attemptIds, offset -> read.getAttemptId(streams[start + offset]));
-      sendRequest(
-          index,
-          newRequest(shuffle, BlockRanges.toPartitionRanges(partitions), AttemptSet.of(attemptIds))
-              .setMaxInlineBytes(usesInline ? maxInlineBytes : 0)
-              .setMaxRangeBytes(table.getMaxRangeBytes())
-              .setMemoryOnly(query.memoryOnly)
-              .setFailOnStall(failOnStall)
-              .build());
+      requestNextStreams(index, usesInline ? maxInlineBytes : 0);
     }
   }
 
   void cancel() {
     Arrays.stream(cancelActions).forEach(Runnable::run);
     reserveInlineBytes(0);
+  }
+
+  private void requestNextStreams(int index, int maxInlineBytes) {
+    ReadRequest read = table.getRequest();
+    int start = requestedStreamCount;
+    int[] partitions = new int[Math.min(STREAMS_PER_REQUEST, streams.length - start)];
+    long[] attemptIds = new long[partitions.length];
+    Arrays.setAll(partitions, offset -> read.getPartition(streams[start + offset]));
+    Arrays.setAll(attemptIds, offset -> read.getAttemptId(streams[start + offset]));
+    requestedStreamCount += partitions.length;
+    sendRequest(
+        index,
+        newRequest(shuffle, BlockRanges.toPartitionRanges(partitions), AttemptSet.of(attemptIds))
+            .setMaxInlineBytes(maxInlineBytes)
+            .setMaxRangeBytes(table.getMaxRangeBytes())
+            .setMemoryOnly(query.memoryOnly)
+            .setFailOnStall(failOnStall)
+            .build());
   }
 
   private void sendRequest(int index, LocateRequest request) {
@@ -160,6 +173,8 @@ final class LocateCall {
               .setCursor(page.response.getNextCursor())
               .setMaxInlineBytes(inlineBytes)
               .build());
+    } else if (requestedStreamCount < streams.length) {
+      requestNextStreams(index, 0);
     } else {
       pendingRequestCount--;
     }

@@ -7,11 +7,16 @@ import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Limits;
 import io.faro.core.runtime.EventLoop;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the attempts of a request whose blocks cannot all be located. It fetches no block. */
 public final class MissingAttemptSearch implements BlockLocator.Listener {
+  /** A longer duration could overflow in nanoseconds. */
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
+
   private final ServerTable servers;
   private final ShuffleHandle handle;
   private final Duration timeout;
@@ -29,7 +34,8 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
       Duration timeout) {
     this.servers = servers;
     this.handle = handle;
-    this.timeout = timeout;
+    this.timeout =
+        timeout.isNegative() ? Duration.ZERO : Collections.min(List.of(timeout, MAX_TIMEOUT));
     this.table = new RangeTable(request, Limits.MAX_FETCH_BYTES);
     this.locator =
         new BlockLocator(
@@ -41,6 +47,8 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   }
 
   public void start() {
+    // The caller may cancel the result.
+    servers.getContext().runOnCompletion(result, (attemptIds, failure) -> stopSearch());
     servers
         .getContext()
         .loop()
@@ -61,12 +69,17 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   @Override
   public void onDelayed() {
     if (timer == null && !result.isDone()) {
-      timer = servers.getContext().loop().schedule(timeout, this::completeSearch);
+      timer = servers.getContext().loop().schedule(timeout, locator::stopWaiting);
     }
   }
 
   @Override
   public void onLost() {
+    completeSearch();
+  }
+
+  @Override
+  public void onExhausted() {
     completeSearch();
   }
 

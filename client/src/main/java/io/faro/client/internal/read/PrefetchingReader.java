@@ -17,6 +17,9 @@ public final class PrefetchingReader implements ShuffleReader {
   private final BatchQueue batches;
   private volatile @Nullable ShuffleRead operation;
 
+  /** What a call of {@link #readBatch} has thrown, possibly after it had taken a batch. */
+  private volatile @Nullable Error callFailure;
+
   public PrefetchingReader(
       ServerTable servers, ReadResources resources, ShuffleHandle handle, ReadRequest request) {
     this.loop = servers.getContext().loop();
@@ -50,12 +53,26 @@ public final class PrefetchingReader implements ShuffleReader {
 
   @Override
   public CompletableFuture<Optional<BlockBatch>> readBatch() {
-    CompletableFuture<Optional<BlockBatch>> result = batches.take();
-    ShuffleRead current = operation;
-    if (current != null && batches.notifiesOnTake()) {
-      loop.execute(current::advance);
+    Error failure = callFailure;
+    if (failure != null) {
+      return CompletableFuture.failedFuture(
+          new FaroException("an earlier readBatch call threw " + failure, failure));
     }
-    return result;
+    CompletableFuture<Optional<BlockBatch>> result = null;
+    try {
+      result = batches.take();
+      ShuffleRead current = operation;
+      if (current != null && batches.notifiesOnTake()) {
+        loop.execute(current::advance);
+      }
+      return result;
+    } catch (Error e) {
+      callFailure = e;
+      if (result != null) {
+        result.thenAccept(batch -> batch.ifPresent(BlockBatch::close));
+      }
+      throw e;
+    }
   }
 
   @Override

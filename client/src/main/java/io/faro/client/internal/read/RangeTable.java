@@ -4,6 +4,7 @@ import io.faro.client.ReadRequest;
 import io.faro.core.Limits;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -84,6 +85,10 @@ final class RangeTable {
 
   boolean isComplete() {
     return incompleteStreamCount == 0;
+  }
+
+  boolean hasBeenComplete() {
+    return proved;
   }
 
   boolean isComplete(int stream) {
@@ -177,10 +182,19 @@ final class RangeTable {
 
   /** Forgets the ranges on {@code serverId} that are not taken. */
   void removeServer(int serverId) {
+    removeSources(source -> source == serverId);
+  }
+
+  /** Forgets all ranges that are not taken. */
+  void removeAllServers() {
+    removeSources(source -> source != TAKEN);
+  }
+
+  private void removeSources(IntPredicate filter) {
     for (int stream = 0; stream < firstRanges.length; stream++) {
       int previous = NO_RANGE;
       for (int range = firstRanges[stream]; range != NO_RANGE; range = getNext(stream, previous)) {
-        if (get(range, SOURCE) == serverId) {
+        if (filter.test(get(range, SOURCE))) {
           removeAfter(stream, previous);
         } else {
           previous = range;

@@ -13,8 +13,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one read has asked of each server. Answers are dated by the epoch of their request. An
- * invalid answer does not count. A stale one counts, but its server is asked again if it is
+ * What one read has asked of each server. Answers are dated by the epoch of their request. Only
+ * those of the current pass count. A stale one counts, but its server is asked again if it is
  * available.
  */
 final class SearchHistory {
@@ -34,7 +34,9 @@ final class SearchHistory {
   private final Set<Integer> diskServerIds = new HashSet<>();
   private int epoch;
   private int minValidEpoch;
-  private int minFreshDistantEpoch;
+
+  /** A server that has failed since then is not asked again. */
+  private long retryEndNanos = Long.MAX_VALUE;
 
   SearchHistory(ClientContext context) {
     this.context = context;
@@ -50,12 +52,16 @@ final class SearchHistory {
   }
 
   void invalidateResponses() {
-    expireAllResponses();
-    minValidEpoch = epoch;
+    minValidEpoch = ++epoch;
   }
 
-  void expireAllResponses() {
-    minFreshDistantEpoch = ++epoch;
+  /** Makes the next failure of each server its last. */
+  void stopRetries() {
+    retryEndNanos = context.getNanos();
+  }
+
+  boolean allowsRetries() {
+    return retryEndNanos == Long.MAX_VALUE;
   }
 
   /** Makes the answers of the servers to which repair copies stale. */
@@ -69,7 +75,7 @@ final class SearchHistory {
 
   boolean shouldQuery(SearchTarget target, ServerLink link, boolean isNear) {
     return responseEpochs.getOrDefault(toKey(target, link), NO_EPOCH)
-        < (isNear ? epoch : minFreshDistantEpoch);
+        < (isNear ? epoch : minValidEpoch);
   }
 
   @Nullable UncachedAnswer findUncachedAnswer(SearchTarget target, ServerLink link) {
@@ -83,9 +89,10 @@ final class SearchHistory {
 
   /** Returns whether a request to the server is pending or has just failed. */
   boolean isSuspended(ServerLink link) {
+    long failureNanos = failureNanosByServerId.getOrDefault(link.getServerId(), 0L);
     return hasPendingCall(link)
-        || !context.hasElapsed(
-            failureNanosByServerId.getOrDefault(link.getServerId(), 0L), RETRY_DELAY);
+        || failureNanos >= retryEndNanos
+        || !context.hasElapsed(failureNanos, RETRY_DELAY);
   }
 
   /** Records the answer of a call that has received all its pages. */

@@ -64,6 +64,12 @@ final class SearchRound {
   /** Whether such a holder is down, and not merely slow to answer. */
   boolean holderDown;
 
+  /** Whether any server on which the search depends is known to be down. */
+  boolean serverDown;
+
+  /** Whether a probe in progress will decide if such a server is available. */
+  boolean probing;
+
   private final ServerTable servers;
   private final SearchHistory history;
   private final boolean prefersCached;
@@ -180,7 +186,7 @@ final class SearchRound {
   }
 
   /**
-   * Returns whether the search depends on {@code link}. An older answer of it still counts, unless
+   * Returns whether the search depends on {@code link}. An answer of this pass still counts, unless
    * the server may be running and have received a repaired copy since.
    */
   private boolean recordUnavailable(SearchTarget target, ServerLink link) {
@@ -190,6 +196,8 @@ final class SearchRound {
       return false;
     }
     unavailableServer = unavailableServer == null ? link : unavailableServer;
+    serverDown |= link.getState() == ServerLink.State.DOWN;
+    probing |= link.getState() == ServerLink.State.CONNECTING || link.isRechecking();
     return true;
   }
 

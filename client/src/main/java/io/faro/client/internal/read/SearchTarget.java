@@ -29,6 +29,9 @@ final class SearchTarget {
 
   private final IntArrayList streams = new IntArrayList();
 
+  /** The number of leading streams that are known to be complete. */
+  private int completeCount;
+
   private SearchTarget(GroupPlacement placement) {
     this.placement = placement;
   }
@@ -63,14 +66,22 @@ final class SearchTarget {
     return targets;
   }
 
-  /** Returns the distinct streams of {@code targets} in ascending order. */
-  static int[] listStreams(List<SearchTarget> targets) {
+  /** Returns the distinct incomplete streams of {@code targets} in ascending order. */
+  static int[] listIncompleteStreams(List<SearchTarget> targets, RangeTable table) {
     if (targets.size() == 1) {
-      return targets.get(0).streams.toIntArray();
+      return targets.get(0).selectIncompleteStreams(table).toArray();
     }
     BitSet streams = new BitSet();
-    targets.forEach(target -> target.streams.intStream().forEach(streams::set));
+    targets.forEach(target -> target.selectIncompleteStreams(table).forEach(streams::set));
     return streams.stream().toArray();
+  }
+
+  /** Returns whether all streams are complete. All calls together check each stream once. */
+  boolean isComplete(RangeTable table) {
+    while (completeCount < streams.size() && table.isComplete(streams.getInt(completeCount))) {
+      completeCount++;
+    }
+    return completeCount == streams.size();
   }
 
   /** Returns the number of leading candidates that a search asks before it widens. */
@@ -83,6 +94,10 @@ final class SearchTarget {
     return IntStream.range(0, Math.min(holderCount, candidates.size()))
         .mapToObj(candidates::getLink)
         .toList();
+  }
+
+  private IntStream selectIncompleteStreams(RangeTable table) {
+    return streams.intStream().filter(stream -> !table.isComplete(stream));
   }
 
   private void addStream(ReadRequest request, int stream) {

@@ -189,7 +189,7 @@ final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener 
     }
     if (!batches.add(batch, last)) {
       // Continuing would skip this batch.
-      onFailed(new FaroException("a read of " + handle + " was cancelled"));
+      onFailed(BatchQueue.newCancellationFailure());
     }
   }
 

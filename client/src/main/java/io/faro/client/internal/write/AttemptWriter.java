@@ -55,6 +55,9 @@ public final class AttemptWriter implements MapWriter {
   private long bufferCapacityBytes;
   private boolean committing;
 
+  /** What a change of the buffers has thrown. It may have dropped bytes or left a partial block. */
+  private @Nullable Throwable bufferFailure;
+
   public AttemptWriter(ServerTable servers, Pusher pusher, ShuffleHandle handle, long attemptId) {
     ClientSettings settings = servers.getContext().settings();
     this.pusher = pusher;
@@ -89,15 +92,20 @@ public final class AttemptWriter implements MapWriter {
               + progress.getAttemptId()
               + " is already finished");
     }
-    if (progress.hasFailed()) {
+    if (hasFailed()) {
       // The next wait or the commit reports the failure.
       data.position(data.limit());
       return;
     }
-    while (data.hasRemaining()) {
-      appendData(groupIndex, partition, data);
+    try {
+      while (data.hasRemaining()) {
+        appendData(groupIndex, partition, data);
+      }
+      submitSealedBuffers();
+    } catch (RuntimeException | Error e) {
+      recordBufferFailure(e);
+      throw e;
     }
-    submitSealedBuffers();
   }
 
   @Override
@@ -123,11 +131,7 @@ public final class AttemptWriter implements MapWriter {
 
   @Override
   public synchronized CompletableFuture<Void> flush() {
-    for (int groupIndex = 0; groupIndex < buffersByGroup.length; groupIndex++) {
-      sealBuffer(groupIndex);
-    }
-    submitSealedBuffers();
-    return progress.whenUnsavedAtMost(0);
+    return flushBuffers(false);
   }
 
   @Override
@@ -136,15 +140,16 @@ public final class AttemptWriter implements MapWriter {
     flushLastBlocks()
         .whenComplete(
             (ignored, failure) -> {
-              ended.complete(null);
-              if (failure == null) {
-                result.complete(
-                    new MapCommit(
-                        progress.getAttemptId(),
-                        LocationHint.addPlan(progress.getLocationHint(), handle.getPlanIndex()),
-                        sealer.getBytesPerPartition()));
-              } else {
-                result.completeExceptionally(failure);
+              try {
+                if (failure == null) {
+                  ended.complete(null);
+                  result.complete(newCommit());
+                } else {
+                  abort(String.valueOf(failure.getMessage()));
+                  result.completeExceptionally(failure);
+                }
+              } catch (RuntimeException | Error e) {
+                result.completeExceptionally(e);
               }
             });
     return result;
@@ -168,9 +173,18 @@ public final class AttemptWriter implements MapWriter {
       }
       Arrays.fill(buffersByGroup, null);
       bufferCapacityBytes = 0;
+      sealedBuffers.forEach(SealedBuffer::dropBlocks);
+      sealedBuffers.clear();
     }
     pusher.dropSlicesOf(progress);
     ended.complete(null);
+  }
+
+  private MapCommit newCommit() {
+    return new MapCommit(
+        progress.getAttemptId(),
+        LocationHint.addPlan(progress.getLocationHint(), handle.getPlanIndex()),
+        sealer.getBytesPerPartition());
   }
 
   private synchronized CompletableFuture<Void> flushLastBlocks() {
@@ -179,16 +193,49 @@ public final class AttemptWriter implements MapWriter {
           "attempt " + progress.getAttemptId() + " is already committing");
     }
     committing = true;
+    return flushBuffers(true);
+  }
+
+  private CompletableFuture<Void> flushBuffers(boolean endsPartitions) {
+    if (!hasFailed()) {
+      try {
+        if (endsPartitions) {
+          appendTerminators();
+        }
+        for (int groupIndex = 0; groupIndex < buffersByGroup.length; groupIndex++) {
+          sealBuffer(groupIndex);
+        }
+        submitSealedBuffers();
+      } catch (RuntimeException | Error e) {
+        recordBufferFailure(e);
+        throw e;
+      }
+    }
+    return progress.whenUnsavedAtMost(0);
+  }
+
+  /** The assignment comes first, because the abort allocates memory and so may throw too. */
+  private void recordBufferFailure(Throwable failure) {
+    bufferFailure = failure;
+    abort("the writer threw " + failure);
+  }
+
+  /** Returns whether the attempt has failed. It repeats an abort that has thrown. */
+  private boolean hasFailed() {
+    if (bufferFailure != null && !progress.hasFailed()) {
+      recordBufferFailure(bufferFailure);
+    }
+    return progress.hasFailed();
+  }
+
+  private void appendTerminators() {
     sealer.finishPartitions(0, handle.getPartitionCount());
     ByteBuffer noBytes = ByteBuffer.allocate(0);
-    for (int partition = 0;
-        partition < handle.getPartitionCount() && !progress.hasFailed();
-        partition++) {
+    for (int partition = 0; partition < handle.getPartitionCount(); partition++) {
       if (sealer.needsTerminator(partition)) {
         appendData(handle.getGroupIndex(partition), partition, noBytes);
       }
     }
-    return flush();
   }
 
   /** Appends as much of {@code data} as fits in one buffer, and at least one byte if it has any. */
@@ -259,12 +306,14 @@ public final class AttemptWriter implements MapWriter {
     if (buffer == null) {
       return;
     }
-    buffersByGroup[groupIndex] = null;
     bufferCapacityBytes -= buffer.getCapacity();
+    // Until it is sealed, the buffer stays where an abort releases it.
     GroupBuffer merged = buffer.mergeSmallBlocks();
+    buffersByGroup[groupIndex] = merged;
     sealer.seal(merged);
     sealedBuffers.add(
         new SealedBuffer(progress, handle.getPlacement(groupIndex), merged.takeBlocks()));
+    buffersByGroup[groupIndex] = null;
   }
 
   private void submitSealedBuffers() {

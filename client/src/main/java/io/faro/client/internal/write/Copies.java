@@ -31,6 +31,21 @@ final class Copies {
     return false;
   }
 
+  /** Probes the servers whose acknowledgements need a later sign of life to count. */
+  static void probeUnconfirmed(List<Copy> copies) {
+    for (Copy copy : copies) {
+      if (copy.state == State.ACKNOWLEDGED
+          && copies.stream()
+              .anyMatch(
+                  other ->
+                      other.state == State.ACKNOWLEDGED
+                          && isPair(copy, other)
+                          && !copy.isConfirmedFor(other))) {
+        copy.link.probe();
+      }
+    }
+  }
+
   static boolean hasSyncCopy(List<Copy> copies) {
     return copies.stream().anyMatch(copy -> copy.sync);
   }

@@ -45,12 +45,12 @@ final class Copy {
 
   /**
    * Returns whether the acknowledgements of this copy and {@code other} count together. An idle
-   * connection outlives a server that lost power. So this copy's server must have answered at most
-   * one ping interval before the other acknowledgement, which is shorter than any restart and
-   * repair. Otherwise the slice's watch has a ping under way.
+   * connection outlives a server that lost power. So this copy's server must have been alive at
+   * most one ping interval before the other acknowledgement, which is shorter than any restart and
+   * repair.
    */
   boolean isConfirmedFor(Copy other) {
-    return other.acknowledgementNanos - link.getLastResponseNanos()
+    return other.acknowledgementNanos - link.getLastAliveNanos()
         <= ServerLink.PING_INTERVAL.toNanos();
   }
 

@@ -189,6 +189,7 @@ final class Slice {
       finishSaved();
       return;
     }
+    Copies.probeUnconfirmed(copies);
     if (countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
       addMissingCopies();
     }
@@ -324,7 +325,7 @@ final class Slice {
       case SENT -> sender.classifyDelay(copy.sendNanos, copy.sync);
       case ACKNOWLEDGED ->
           copies.stream()
-              .filter(other -> !copy.isConfirmedFor(other))
+              .filter(other -> !other.equals(copy) && !copy.isConfirmedFor(other))
               .map(other -> sender.classifyDelay(other.acknowledgementNanos, false))
               .max(Comparator.naturalOrder())
               .orElse(Delay.NONE);

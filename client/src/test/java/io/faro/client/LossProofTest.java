@@ -1,0 +1,148 @@
+package io.faro.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.faro.core.Durability;
+import io.faro.core.block.BlockFormat;
+import io.faro.transport.proto.LocateResponse;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Which answers prove that a block is missing, and which attempts are then named. */
+class LossProofTest extends ClientTestBase {
+  @Test
+  void ignoresTheEarlierAnswerOfAServerThatIsDown() {
+    startCluster(2);
+    commitAttempt(0, 100);
+    getServer(1).blocks.clear();
+    getServer(2).stop();
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(2));
+
+    moveBlocksToStoppedServer(2, 1);
+    scheduler.runFor(Duration.ofSeconds(5));
+    getServer(1).start();
+
+    assertComplete(read, SECOND);
+  }
+
+  @Test
+  void ignoresAPassDuringWhichAServerWasDown() {
+    startCluster(2);
+    commitAttempt(0, 100);
+    getServer(1).blocks.clear();
+    getServer(2).stop();
+    RecordedRead read = startRead(client);
+
+    for (int sourceId : List.of(2, 1, 2, 1)) {
+      scheduler.runFor(Duration.ofSeconds(5));
+      moveBlocksToStoppedServer(sourceId, 3 - sourceId);
+    }
+    scheduler.runFor(Duration.ofSeconds(5));
+    getServer(2).start();
+
+    assertComplete(read, SECOND);
+  }
+
+  @Test
+  void namesEveryAttemptThatIsLostDuringTheRead() {
+    startCluster(1, Durability.DISK);
+    ReadRequest.Builder request = ReadRequest.newBuilder();
+    for (long attemptId = 0; attemptId < 20; attemptId++) {
+      request.addStream(attemptId, commitAttempt(attemptId, 2000).locationHint(), 0);
+    }
+    RecordedRead read = new RecordedRead(client.newReader(handle, request.build()));
+    scheduler.runFor(SECOND);
+
+    getServer(1).blocks.clear();
+    read.readToEnd();
+
+    long[] lostIds = awaitFailure(read.result, SECOND, DataLossException.class).getAttemptIds();
+    assertThat(lostIds).containsExactly(LongStream.range(lostIds[0], 20).toArray());
+  }
+
+  @Test
+  void theTimeoutOfASearchDoesNotCutOffAnAvailableServer() {
+    startCluster(3);
+    LongStream.range(0, 3).forEach(attemptId -> commitAttempt(attemptId, 100));
+    getServer(1).stop();
+    getServer(2).blocks.removeIf(block -> BlockFormat.getAttemptId(block, 0) == 1);
+    getServer(2).holdsReads = true;
+
+    CompletableFuture<long[]> search = client.findMissingAttempts(handle, newRequest(0, 4), SECOND);
+    scheduler.runFor(Duration.ofSeconds(5));
+    getServer(2).releaseHeldAnswers();
+
+    assertThat(await(search, SECOND)).containsExactly(1);
+  }
+
+  @Test
+  void aSearchEndsAlthoughTheAvailableServersNeverAnswer() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.holdsReads = true);
+
+    CompletableFuture<long[]> search = client.findMissingAttempts(handle, newRequest(0, 4), SECOND);
+
+    assertThat(await(search, Duration.ofSeconds(70))).containsExactly(0);
+  }
+
+  @Test
+  void aSearchAcceptsAnyTimeout() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.blocks.clear());
+
+    CompletableFuture<long[]> search =
+        client.findMissingAttempts(handle, newRequest(0, 4), Duration.ofMillis(Long.MAX_VALUE));
+
+    assertThat(await(search, SECOND)).containsExactly(0);
+  }
+
+  /** Allocated bytes stand for the work of the event loop, which also renews the leases. */
+  @Test
+  void theCostOfAPageDoesNotDependOnTheStreamCount() {
+    startCluster(1);
+    int streamCount = 1_000_000;
+    ReadRequest.Builder request = ReadRequest.newBuilder();
+    LongStream.range(0, streamCount).forEach(id -> request.addStream(id, LocationHint.NONE, 0));
+    AtomicLong cursor = new AtomicLong();
+    getServer(1).holdsReads = true;
+    getServer(1).locateRewriter =
+        response -> LocateResponse.newBuilder().setNextCursor(cursor.incrementAndGet()).build();
+    CompletableFuture<long[]> search = client.findMissingAttempts(handle, request.build(), SECOND);
+    scheduler.runFor(SECOND);
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    for (int page = 0; page < 100; page++) {
+      getServer(1).advanceReadQueue();
+      scheduler.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat((threads.getCurrentThreadAllocatedBytes() - startBytes) / 100)
+        .as("bytes per page")
+        .isLessThan(streamCount);
+    assertThat(cursor).hasValue(100);
+    assertThat(search).isNotDone();
+  }
+
+  /**
+   * While the client is cut off, the stopped source returns and repairs the target. The target then
+   * stops, and the source loses its disk.
+   */
+  private void moveBlocksToStoppedServer(int sourceId, int targetId) {
+    List<ByteBuffer> blocks = getServer(sourceId).blocks;
+    getServer(targetId).stop();
+    getServer(targetId).blocks.addAll(blocks);
+    blocks.clear();
+    getServer(sourceId).start();
+  }
+}
