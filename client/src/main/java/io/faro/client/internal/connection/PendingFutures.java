@@ -1,9 +1,9 @@
 package io.faro.client.internal.connection;
 
 import io.faro.client.FaroException;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,17 +12,18 @@ import org.jspecify.annotations.Nullable;
  * them, so they must fail when the loop ends. Thread-safe.
  */
 public final class PendingFutures {
-  private final Set<CompletableFuture<?>> futures = new LinkedHashSet<>();
+  private final Map<Object, CompletableFuture<?>> futuresByKey = new LinkedHashMap<>();
   private @Nullable FaroException closeReason;
 
   /** Returns {@code future}, which {@link #failAll} fails, even if that has run already. */
   public <T> CompletableFuture<T> add(CompletableFuture<T> future) {
+    Object key = new Object();
     FaroException reason;
     synchronized (this) {
       reason = closeReason;
-      futures.add(future);
+      futuresByKey.put(key, future);
     }
-    future.whenComplete((result, failure) -> remove(future));
+    future.whenComplete((result, failure) -> remove(key));
     if (reason != null) {
       future.completeExceptionally(reason);
     }
@@ -33,12 +34,12 @@ public final class PendingFutures {
     List<CompletableFuture<?>> failedFutures;
     synchronized (this) {
       closeReason = reason;
-      failedFutures = List.copyOf(futures);
+      failedFutures = List.copyOf(futuresByKey.values());
     }
     failedFutures.forEach(future -> future.completeExceptionally(reason));
   }
 
-  private synchronized void remove(CompletableFuture<?> future) {
-    futures.remove(future);
+  private synchronized void remove(Object key) {
+    futuresByKey.remove(key);
   }
 }
