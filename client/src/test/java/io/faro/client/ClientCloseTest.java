@@ -24,11 +24,11 @@ class ClientCloseTest extends ClientTestBase {
 
   @Test
   void failsAPendingRegistration() throws IOException {
-    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+    try (ServerSocket silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       FaroClient openedClient = FaroClient.open(Configuration.parse(Map.of(), ClientOptions.ALL));
       CompletableFuture<Application> registration =
           openedClient.registerApplication(
-              List.of(new Address("127.0.0.1", silent.getLocalPort())),
+              List.of(new Address(silent.getInetAddress().getHostAddress(), silent.getLocalPort())),
               () -> credential,
               new ApplicationInfo("test", "user", "", Durability.REPLICATED));
 
