@@ -14,7 +14,7 @@
   <description>Membership, leases, maintenance locks and the upgrade controller.</description>
 
   <properties>
-    <ratis.version>3.2.2</ratis.version>
+    <ratis.version>3.3.0</ratis.version>
   </properties>
 
   <dependencies>
