@@ -2,6 +2,7 @@ package io.faro.server;
 
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
 import io.faro.core.runtime.Futures;
 import io.faro.server.drain.DrainController;
 import io.faro.server.drain.DrainController.State;
@@ -114,6 +115,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
             .setIncarnation(state.incarnation)
             .setPhase(state.handlers.phase.get())
             .setKnownMapVersion(progress.clusterMap().getVersion())
+            .setHighestServerId(
+                state.getClusterMap().getMembers().stream()
+                    .mapToInt(Member::serverId)
+                    .max()
+                    .orElse(0))
             .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
@@ -139,6 +145,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
       state.setClusterMap(map);
     }
     state.setSilentServerIds(response.getSilentServerIdsList());
+    state.handlers.setCoordinatorAddresses(response.getCoordinatorAddressesList());
     if (standbyReleaseDue) {
       standbyReleaseDue = false;
       state.cacheHandoff.releasePreviousPeers();

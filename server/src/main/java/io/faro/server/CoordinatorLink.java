@@ -134,6 +134,7 @@ final class CoordinatorLink {
         .call(Methods.HEARTBEAT, request, HEARTBEAT_TIMEOUT)
         .thenAccept(
             response -> {
+              coordinator.updateMembers(response.getCoordinatorAddressesList());
               inventoryRequested = response.getSendInventory();
               resendAtOnce |= inventoryRequested && !request.hasInventory();
               if (running) {

@@ -27,6 +27,7 @@ import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcService;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The request handlers of one server, and the state that they share. Thread-safe. */
@@ -42,6 +43,7 @@ final class RequestHandlers {
 
   private final BlockStore store;
   private final long incarnation;
+  private volatile List<String> coordinatorAddresses = List.of();
   private volatile EncodedMap encodedMap = new EncodedMap(0, ByteString.EMPTY);
 
   RequestHandlers(
@@ -98,12 +100,19 @@ final class RequestHandlers {
     encodedMap = new EncodedMap(map.getVersion(), ProtoConversions.encodeClusterMap(map));
   }
 
+  /** Sets the addresses that a driver gets when none of its coordinators answers. */
+  void setCoordinatorAddresses(List<String> addresses) {
+    coordinatorAddresses = addresses;
+  }
+
   private void getClusterMap(Call<ClusterMapRequest, ClusterMapResponse> call) {
     EncodedMap current = encodedMap;
-    call.respond(
-        current.version > call.getRequest().getKnownVersion()
-            ? ClusterMapResponse.newBuilder().setMemberList(current.memberList).build()
-            : ClusterMapResponse.getDefaultInstance());
+    ClusterMapResponse.Builder response =
+        ClusterMapResponse.newBuilder().addAllCoordinatorAddresses(coordinatorAddresses);
+    if (current.version > call.getRequest().getKnownVersion()) {
+      response.setMemberList(current.memberList);
+    }
+    call.respond(response.build());
   }
 
   private void recordWaits(Call<WaitReport, Empty> call) {

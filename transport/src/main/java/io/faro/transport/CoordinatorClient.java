@@ -11,10 +11,12 @@ import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Calls the leading coordinator. A call is retried, and so may be applied more than once, until its
@@ -27,9 +29,17 @@ public final class CoordinatorClient implements AutoCloseable {
   private final Platform platform;
   private final EventLoop loop;
   private final ConnectionPool pool;
-  private final List<Address> addresses;
+  private final List<Address> configuredAddresses;
   private final AtomicLong requestCount = new AtomicLong();
   private volatile Address leaderAddress;
+
+  /** The members that the cluster last named, then the configured addresses and leader hints. */
+  private volatile List<Address> addresses;
+
+  private List<String> memberAddresses = List.of();
+
+  /** The position of the search in {@code addresses}. A leader hint does not move it. */
+  private int addressIndex;
 
   public CoordinatorClient(
       RpcClient client, EventLoop loop, List<Address> addresses, Notification.Listener listener) {
@@ -39,7 +49,8 @@ public final class CoordinatorClient implements AutoCloseable {
     this.platform = client.platform();
     this.loop = loop;
     this.pool = new ConnectionPool(client, loop, listener);
-    this.addresses = new ArrayList<>(addresses);
+    this.configuredAddresses = List.copyOf(addresses);
+    this.addresses = configuredAddresses;
     this.leaderAddress = addresses.get(0);
   }
 
@@ -67,6 +78,26 @@ public final class CoordinatorClient implements AutoCloseable {
     return leaderAddress;
   }
 
+  /** Returns every address at which a coordinator may run. */
+  public List<Address> getAddresses() {
+    return addresses;
+  }
+
+  /**
+   * Replaces the members that an earlier response named, so that the client follows a change of the
+   * group. An empty list, as from a coordinator of 0.2.0, changes nothing. It must run on the loop.
+   */
+  public void updateMembers(List<String> members) {
+    if (!members.isEmpty() && !members.equals(memberAddresses)) {
+      memberAddresses = members;
+      addresses =
+          Stream.concat(members.stream().map(Address::parse), configuredAddresses.stream())
+              .distinct()
+              .toList();
+      addressIndex = -1;
+    }
+  }
+
   /** Returns the number of requests started, retries included. */
   public long getRequestCount() {
     return requestCount.get();
@@ -85,13 +116,21 @@ public final class CoordinatorClient implements AutoCloseable {
       return;
     }
     if (leaderHint.isEmpty()) {
-      leaderAddress = addresses.get((addresses.indexOf(failedAddress) + 1) % addresses.size());
+      advanceAddressIndex();
+      if (leaderAddress.equals(failedAddress)) {
+        advanceAddressIndex();
+      }
       return;
     }
     leaderAddress = Address.parse(leaderHint);
     if (!addresses.contains(leaderAddress) && addresses.size() < MAX_ADDRESSES) {
-      addresses.add(leaderAddress);
+      addresses = Stream.concat(addresses.stream(), Stream.of(leaderAddress)).toList();
     }
+  }
+
+  private void advanceAddressIndex() {
+    addressIndex = (addressIndex + 1) % addresses.size();
+    leaderAddress = addresses.get(addressIndex);
   }
 
   private static boolean isRetriable(ErrorCode code) {
@@ -112,6 +151,9 @@ public final class CoordinatorClient implements AutoCloseable {
 
     final long deadlineNanos;
     final CompletableFuture<R> result = new CompletableFuture<>();
+    final Set<Address> refusingAddresses = new HashSet<>();
+    boolean credentialAccepted;
+    String refusal = "";
     int failureCount;
 
     RetriedCall(Method<Q, R> method, Q request, Duration timeout, Duration backgroundBackoff) {
@@ -144,19 +186,39 @@ public final class CoordinatorClient implements AutoCloseable {
     }
 
     void onFailure(Address address, RpcException failure) {
-      if (!isRetriable(failure.getCode())) {
+      ErrorCode code = failure.getCode();
+      credentialAccepted |= code == ErrorCode.ERROR_CODE_NOT_LEADER;
+      boolean refused = code == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
+      // A coordinator of another cluster answers FAILED_PRECONDITION, so the next call moves on.
+      if (isRetriable(code) || refused || code == ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
+        selectNextAddress(address, failure.getError().getLeaderAddress());
+      }
+      if (refused) {
+        refusingAddresses.add(address);
+        refusal = "; %s refused the credential: %s".formatted(address, failure.getMessage());
+      }
+      if (refused ? isCredentialInvalid() : !isRetriable(code)) {
         result.completeExceptionally(failure);
         return;
       }
-      selectNextAddress(address, failure.getError().getLeaderAddress());
       if (getRemainingTime().isNegative()) {
         String message =
-            "no coordinator of %s answered %s within %d ms; last error: %s"
-                .formatted(addresses, method.name(), timeout.toMillis(), failure.getMessage());
+            "no coordinator of %s answered %s within %d ms; last error: %s%s"
+                .formatted(
+                    addresses,
+                    method.name(),
+                    timeout.toMillis(),
+                    failure.getMessage(),
+                    refused ? "" : refusal);
         result.completeExceptionally(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, message));
       } else if (!result.isDone()) {
         loop.schedule(computeBackoff(failure), this::send);
       }
+    }
+
+    /** A minority that refuses the credential may only have missed a key rotation. */
+    boolean isCredentialInvalid() {
+      return !credentialAccepted && refusingAddresses.size() * 2 > addresses.size();
     }
 
     /** Returns no delay until each coordinator has been tried, then a growing, jittered one. */

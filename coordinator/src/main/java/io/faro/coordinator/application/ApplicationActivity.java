@@ -1,11 +1,15 @@
 package io.faro.coordinator.application;
 
+import com.google.protobuf.ByteString;
 import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.transport.WaitSum;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.WaitTimes;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -37,6 +41,21 @@ final class ApplicationActivity {
 
   RegisterApplicationRequest getRegistration() {
     return record.getRegistration();
+  }
+
+  /** Returns the digest of the request id. Records of 0.2.0 and earlier have the id itself. */
+  ByteString getRequestDigest() {
+    String requestId = getRegistration().getRequestId();
+    return requestId.isEmpty() ? record.getRequestDigest() : computeDigest(requestId);
+  }
+
+  static ByteString computeDigest(String requestId) {
+    try {
+      return ByteString.copyFrom(
+          MessageDigest.getInstance("SHA-256").digest(requestId.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
   }
 
   boolean isRunning() {

@@ -1,18 +1,18 @@
 package io.faro.coordinator.application;
 
+import com.google.protobuf.ByteString;
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.membership.FleetLoad;
 import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.coordinator.proto.Change;
-import io.faro.coordinator.proto.ClusterRecord;
-import io.faro.coordinator.proto.IdRange;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
+import io.faro.core.runtime.Platform;
 import io.faro.transport.Display;
 import io.faro.transport.proto.ApplicationList;
 import io.faro.transport.proto.ApplicationRequest;
@@ -42,7 +42,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The applications: ids, leases, deletions and quotas. */
@@ -50,6 +49,7 @@ public final class Applications {
   private static final int MAX_APPLICATIONS = 100_000;
   private static final int MAX_ENDED_APPLICATIONS = 1_000;
   private static final int MAX_LISTED_APPLICATIONS = 5_000;
+  private static final int MAX_NAMED_APPLICATIONS = 10;
 
   /** Clients report their waits every second. This also covers a few lost reports. */
   private static final long WAIT_REPORT_MILLIS = 5_000;
@@ -59,22 +59,30 @@ public final class Applications {
   private final StateWriter writer;
   private final ClusterState state;
   private final Membership membership;
+  private final LeaseClock leaseClock;
+  private final ApplicationIds ids;
   private final Deletions deletions;
   private final Quota quota;
   private final SummaryLog summaryLog;
   private final Map<Long, ApplicationActivity> runningById = new LinkedHashMap<>();
   private final Map<Long, ApplicationActivity> endedById = new LinkedHashMap<>();
-  private final Map<String, ApplicationActivity> runningByRequestId = new HashMap<>();
+  private final Map<ByteString, ApplicationActivity> runningByRequestDigest = new HashMap<>();
   private final Map<Integer, ServerUsage> usageByServerId = new HashMap<>();
   private boolean disksFull;
 
   public Applications(
-      CoordinatorSettings settings, LeaderClock clock, StateWriter writer, Membership membership) {
+      CoordinatorSettings settings,
+      Platform platform,
+      LeaderClock clock,
+      StateWriter writer,
+      Membership membership) {
     this.settings = settings;
     this.clock = clock;
     this.writer = writer;
     this.state = writer.getState();
     this.membership = membership;
+    this.leaseClock = new LeaseClock(clock, writer, membership);
+    this.ids = new ApplicationIds(platform, writer);
     this.deletions = new Deletions(writer);
     this.quota = new Quota(settings.applicationQuotaBytes(), state, membership);
     this.summaryLog = new SummaryLog(application -> describeInDetail(application));
@@ -84,7 +92,8 @@ public final class Applications {
   /** Returns the id of the application that {@code request} names, which it adds if needed. */
   public long registerApplication(RegisterApplicationRequest request) {
     Checks.checkIdentifier("request_id", request.getRequestId());
-    ApplicationActivity existing = runningByRequestId.get(request.getRequestId());
+    ByteString requestDigest = ApplicationActivity.computeDigest(request.getRequestId());
+    ApplicationActivity existing = runningByRequestDigest.get(requestDigest);
     if (existing != null) {
       return existing.getId();
     }
@@ -92,12 +101,11 @@ public final class Applications {
       throw Checks.newUnavailableFailure(
           "the cluster has its maximum of " + MAX_APPLICATIONS + " applications");
     }
-    long applicationId = state.getCluster().getNextApplicationId();
-    writer.writeCluster(state.getCluster().toBuilder().setNextApplicationId(applicationId + 1));
+    long applicationId = ids.issueId();
     addApplication(
         applicationId,
+        requestDigest,
         RegisterApplicationRequest.newBuilder()
-            .setRequestId(request.getRequestId())
             .setName(Checks.sanitize(request.getName()))
             .setUser(Checks.sanitize(request.getUser()))
             .setExternalId(Checks.sanitize(request.getExternalId()))
@@ -111,23 +119,23 @@ public final class Applications {
     if (application == null) {
       throw newEndFailure(request.getApplicationId());
     }
-    application.renewLease(clock.getMillis());
+    application.renewLease(leaseClock.getMillis());
     deletions.add(application.getId(), request.getDeletionsList());
   }
 
   /** Returns the part of a lease that concerns the application. */
   public RenewLeaseResponse.Builder describeLease(long applicationId) {
     return RenewLeaseResponse.newBuilder()
-        .setRenewIntervalMillis(getRenewIntervalMillis())
+        .setRenewIntervalMillis(computeRenewIntervalMillis(settings, runningById.size()))
         .setDisksFull(disksFull)
         .setStoredBytes(Objects.requireNonNull(runningById.get(applicationId)).getStoredBytes())
         .setQuotaBytes(quota.getBytes());
   }
 
   /** Returns an interval that keeps the renewals of all applications near 500 a second. */
-  private int getRenewIntervalMillis() {
+  public static int computeRenewIntervalMillis(CoordinatorSettings settings, int applicationCount) {
     long maxMillis = Math.min(10_000, settings.leaseTimeout().toMillis() / 4);
-    return (int) Math.min(maxMillis, Math.max(1_000, 2L * runningById.size()));
+    return (int) Math.min(maxMillis, Math.max(1_000, 2L * applicationCount));
   }
 
   public Empty endApplication(EndApplicationRequest request) {
@@ -161,7 +169,7 @@ public final class Applications {
         application = endedById.get(applicationId);
       } else {
         if (usage.getActive()) {
-          application.renewLease(nowMillis);
+          application.renewLease(leaseClock.getMillis());
         }
         if (quota.isExceededBy(application)) {
           response
@@ -192,14 +200,12 @@ public final class Applications {
     state.getServers().stream()
         .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)
         .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
-    long nowMillis = clock.getMillis();
-    summaryLog.logEndedBefore(nowMillis - getInventoryDelayMillis());
-    if (membership.isMostOfFleetSilent()) {
-      // Servers cannot report activity, and drivers are likely cut off too.
-      runningById.values().forEach(application -> application.renewLease(nowMillis));
-    }
+    summaryLog.logEndedBefore(clock.getMillis() - getInventoryDelayMillis());
+    leaseClock.tick();
+    long maxExpiredMillis = leaseClock.getConfirmedMillis() - getLeaseMillis();
+    ids.expireUnknownIds(leaseClock.getMillis(), maxExpiredMillis);
     runningById.values().stream()
-        .filter(application -> getLeaseRemainingMillis(application, nowMillis) < 0)
+        .filter(application -> application.getRenewedMillis() < maxExpiredMillis)
         .toList()
         .forEach(application -> recordEnd(application, ApplicationState.APPLICATION_STATE_EXPIRED));
   }
@@ -268,31 +274,28 @@ public final class Applications {
     if (applicationId >= state.getCluster().getNextApplicationId()) {
       membership.skipLostIds(applicationId);
     }
-    List<IdRange> ranges = state.getCluster().getUnknownApplicationIdsList();
-    for (int index = 0; index < ranges.size(); index++) {
-      IdRange range = ranges.get(index);
-      if (range.getStart() <= applicationId && applicationId < range.getEnd()) {
-        ClusterRecord.Builder cluster =
-            state.getCluster().toBuilder().removeUnknownApplicationIds(index);
-        Stream.of(
-                range.toBuilder().setEnd(applicationId),
-                range.toBuilder().setStart(applicationId + 1))
-            .filter(part -> part.getStart() < part.getEnd())
-            .forEach(cluster::addUnknownApplicationIds);
-        writer.writeCluster(cluster);
-        return addApplication(
-            applicationId, RegisterApplicationRequest.newBuilder().setName("(recovered)"));
-      }
+    if (!ids.removeUnknownId(applicationId)) {
+      return null;
     }
-    return null;
+    application =
+        addApplication(
+            applicationId,
+            ByteString.EMPTY,
+            RegisterApplicationRequest.newBuilder().setName("(recovered)"));
+    // One inventory can name more applications than a log entry holds.
+    writer.commit();
+    return application;
   }
 
   private ApplicationActivity addApplication(
-      long applicationId, RegisterApplicationRequest.Builder registration) {
+      long applicationId,
+      ByteString requestDigest,
+      RegisterApplicationRequest.Builder registration) {
     ApplicationRecord record =
         ApplicationRecord.newBuilder()
             .setApplicationId(applicationId)
             .setRegistration(registration)
+            .setRequestDigest(requestDigest)
             .setStartEpochMillis(clock.getEpochMillis())
             .build();
     writer.write(Change.newBuilder().setPutApplication(record));
@@ -300,9 +303,9 @@ public final class Applications {
   }
 
   private ApplicationActivity trackApplication(ApplicationRecord record) {
-    ApplicationActivity application = new ApplicationActivity(record, clock.getMillis());
+    ApplicationActivity application = new ApplicationActivity(record, leaseClock.getMillis());
     runningById.put(application.getId(), application);
-    runningByRequestId.put(application.getRegistration().getRequestId(), application);
+    runningByRequestDigest.put(application.getRequestDigest(), application);
     return application;
   }
 
@@ -310,7 +313,7 @@ public final class Applications {
     deletions.removeApplication(application.getId());
     writer.write(Change.newBuilder().setRemoveApplication(application.getId()));
     runningById.remove(application.getId());
-    runningByRequestId.remove(application.getRegistration().getRequestId());
+    runningByRequestDigest.remove(application.getRequestDigest());
     application.end(endState, clock.getEpochMillis());
     summaryLog.add(application, clock.getMillis());
     endedById.put(application.getId(), application);
@@ -328,22 +331,39 @@ public final class Applications {
     return membership.getInventoryIntervalMillis() + 2_000;
   }
 
-  /** Matches Faro's id before the engine's, and a running application before an ended one. */
+  /**
+   * Matches Faro's id before the engine's, and a running application before an ended one. Clients
+   * choose the engine's id, so several running applications can have it.
+   */
   private ApplicationActivity resolveApplication(String id) {
     List<ApplicationActivity> candidates = new ArrayList<>(runningById.values());
     candidates.addAll(listEndedNewestFirst());
-    return Stream.concat(
-            candidates.stream().filter(candidate -> id.equals(Long.toString(candidate.getId()))),
-            candidates.stream()
-                .filter(
-                    candidate ->
-                        !id.isEmpty() && id.equals(candidate.getRegistration().getExternalId())))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                Checks.newNotFoundFailure(
-                    "no running or recently ended application has the id '%s'; the coordinators' logs have a summary of each ended one"
-                        .formatted(Checks.sanitize(id))));
+    for (ApplicationActivity candidate : candidates) {
+      if (id.equals(Long.toString(candidate.getId()))) {
+        return candidate;
+      }
+    }
+    candidates.removeIf(
+        candidate -> id.isEmpty() || !id.equals(candidate.getRegistration().getExternalId()));
+    if (candidates.isEmpty()) {
+      throw Checks.newNotFoundFailure(
+          "no running or recently ended application has the id '%s'; the coordinators' logs have a summary of each ended one"
+              .formatted(Checks.sanitize(id)));
+    }
+    List<Long> runningIds =
+        candidates.stream()
+            .filter(ApplicationActivity::isRunning)
+            .map(ApplicationActivity::getId)
+            .toList();
+    if (runningIds.size() > 1) {
+      throw Checks.newPreconditionFailure(
+          "%d running applications have the engine id '%s'; name one by its id, such as %s"
+              .formatted(
+                  runningIds.size(),
+                  Checks.sanitize(id),
+                  runningIds.stream().limit(MAX_NAMED_APPLICATIONS).toList()));
+    }
+    return candidates.get(0);
   }
 
   private List<ApplicationActivity> listEndedNewestFirst() {
@@ -357,7 +377,10 @@ public final class Applications {
         .toStatus()
         .setOverQuota(quota.isExceededBy(application))
         .setLeaseRemainingMillis(
-            application.isRunning() ? getLeaseRemainingMillis(application, clock.getMillis()) : 0)
+            application.isRunning()
+                ? Math.max(
+                    0, application.getRenewedMillis() + getLeaseMillis() - leaseClock.getMillis())
+                : 0)
         .build();
   }
 
@@ -378,11 +401,8 @@ public final class Applications {
   }
 
   /** Activity on a server is reported up to one inventory interval late. */
-  private long getLeaseRemainingMillis(ApplicationActivity application, long nowMillis) {
-    return application.getRenewedMillis()
-        + settings.leaseTimeout().toMillis()
-        + membership.getInventoryIntervalMillis()
-        - nowMillis;
+  private long getLeaseMillis() {
+    return settings.leaseTimeout().toMillis() + membership.getInventoryIntervalMillis();
   }
 
   private RpcException newEndFailure(long applicationId) {

@@ -80,7 +80,7 @@ final class Leader {
     writer = new StateWriter(log, loop);
     state = writer.getState();
     membership = new Membership(settings, clock, writer);
-    applications = new Applications(settings, clock, writer, membership);
+    applications = new Applications(settings, platform, clock, writer, membership);
     ServerVerifier verifier =
         new ServerVerifier(loop, clock, membership, prober, () -> scheduleAdvance());
     locks = new MaintenanceLocks(settings, clock, writer, membership, applications, verifier);
@@ -153,6 +153,7 @@ final class Leader {
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
         .addAllSilentServerIds(membership.getSilentServerIds())
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
+        .addAllCoordinatorAddresses(state.getCluster().getCoordinatorAddressesList())
         .build();
   }
 
@@ -212,6 +213,7 @@ final class Leader {
             membership.mapEncoder.encodeUpdate(
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
         .setServerLoads(fleetLoad.serverLoads())
+        .addAllCoordinatorAddresses(state.getCluster().getCoordinatorAddressesList())
         .build();
   }
 

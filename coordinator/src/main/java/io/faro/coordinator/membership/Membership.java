@@ -37,6 +37,12 @@ public final class Membership {
   private static final int MAX_SERVERS = 10_000;
   private static final int MAX_SERVER_ID = 1_000_000;
 
+  /** A running server finds a new leader within its heartbeat's timeout of 3 s. */
+  private static final long MIN_ID_DELAY_MILLIS = 3_000;
+
+  /** A server that has not reconnected by then is probably down. */
+  private static final long MAX_ID_DELAY_MILLIS = 10_000;
+
   /** Paces the inventories of a large fleet at about 65 a second. */
   private static final long INVENTORY_MILLIS_PER_SERVER = 15;
 
@@ -118,6 +124,7 @@ public final class Membership {
     if (request.getKnownMapVersion() > state.getCluster().getMapVersion()) {
       skipLostIds(request.getKnownMapVersion());
     }
+    reserveServerId(request.getHighestServerId());
     getActivity(server).recordHeartbeat(request, channel, clock.getMillis());
     if (reconnectingServerIds.remove(getId(server))) {
       lastReconnectionMillis = clock.getMillis();
@@ -171,7 +178,7 @@ public final class Membership {
    * Returns whether more than half of the active servers have been silent for half of the dead
    * timeout. The likely cause is then the leader's own network, so silence proves nothing.
    */
-  public boolean isMostOfFleetSilent() {
+  private boolean isMostOfFleetSilent() {
     int activeCount = 0;
     int silentCount = 0;
     for (ServerRecord server : state.getServers()) {
@@ -350,10 +357,8 @@ public final class Membership {
       throw Checks.newPreconditionFailure(
           "the cluster has its maximum of " + MAX_SERVERS + " servers");
     }
-    int nextServerId = state.getCluster().getNextServerId();
-    int serverId = request.getServerId() == 0 ? nextServerId : request.getServerId();
-    writer.writeCluster(
-        state.getCluster().toBuilder().setNextServerId(Math.max(nextServerId, serverId + 1)));
+    reserveServerId(request.getServerId());
+    int serverId = request.getServerId() == 0 ? issueServerId() : request.getServerId();
     resetActivity(serverId);
     int domain = DomainAssigner.chooseDomain(state.getServers(), request.getRack());
     return putServer(
@@ -365,6 +370,37 @@ public final class Membership {
                     .setDomain(domain))
             .setRegistration(request)
             .setCleanStart(true));
+  }
+
+  /**
+   * A rolled back log looks like a current one. So a new leader first lets the running servers show
+   * it the ids that they have or know.
+   */
+  private int issueServerId() {
+    boolean reconnecting =
+        state.getServers().stream()
+            .anyMatch(
+                server ->
+                    !server.getDead()
+                        && !server.getDrained()
+                        && reconnectingServerIds.contains(getId(server)));
+    if (!writer.createsCluster()
+        && clock.getMillis() < (reconnecting ? MAX_ID_DELAY_MILLIS : MIN_ID_DELAY_MILLIS)) {
+      throw Checks.newUnavailableFailure(
+          "a new leader issues no server id until the running servers have reconnected");
+    }
+    int serverId = state.getCluster().getNextServerId();
+    writer.writeCluster(state.getCluster().toBuilder().setNextServerId(serverId + 1));
+    return serverId;
+  }
+
+  /** Keeps the ids up to {@code knownServerId}, which a server has or knows, from being issued. */
+  private void reserveServerId(int knownServerId) {
+    Limits.checkRange("the server id", knownServerId, 0, MAX_SERVER_ID);
+    if (knownServerId >= state.getCluster().getNextServerId()) {
+      writer.writeCluster(state.getCluster().toBuilder().setNextServerId(knownServerId + 1));
+      skipLostIds(knownServerId);
+    }
   }
 
   private void startIncarnation(

@@ -294,7 +294,7 @@ final class RaftMember implements AutoCloseable {
                   reply.isSuccess()
                       ? CompletableFuture.completedFuture(reply)
                       : CompletableFuture.failedFuture(
-                          new IOException("Ratis refused the request", reply.getException())));
+                          new IOException("Ratis refused the request: " + reply.getException())));
     } catch (Exception e) {
       return CompletableFuture.failedFuture(e);
     }

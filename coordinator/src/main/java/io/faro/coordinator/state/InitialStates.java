@@ -13,10 +13,15 @@ import java.util.List;
 /** The states that a Raft group starts with. */
 public final class InitialStates {
   /** No cluster issues 2^20 application ids or map versions in a second. */
-  private static final int SEQUENCE_BITS_PER_SECOND = 20;
+  public static final long IDS_PER_SECOND = 1 << 20;
 
   /** Server ids index arrays, so they cannot follow the clock. */
-  private static final int SERVER_ID_GAP = 1_024;
+  private static final int MIN_SERVER_ID_GAP = 1_024;
+
+  /**
+   * The gap varies by this much, so that two recoveries from one disk continue at different ids.
+   */
+  private static final int SERVER_ID_GAP_RANGE = 4_093;
 
   private InitialStates() {}
 
@@ -78,16 +83,17 @@ public final class InitialStates {
     long highestValue =
         Math.max(observedValue, Math.max(cluster.getMapVersion(), cluster.getNextApplicationId()));
     long nextValue =
-        Math.max(
-            highestValue + (1L << SEQUENCE_BITS_PER_SECOND),
-            (epochMillis / 1_000 + 1) << SEQUENCE_BITS_PER_SECOND);
+        Math.max(highestValue + IDS_PER_SECOND, (epochMillis / 1_000 + 1) * IDS_PER_SECOND);
     return cluster.toBuilder()
         .setMapVersion(nextValue)
         .setRecoveryMapVersion(nextValue)
         .setNextApplicationId(nextValue)
         .addUnknownApplicationIds(
             IdRange.newBuilder().setStart(cluster.getNextApplicationId()).setEnd(nextValue))
-        .setNextServerId(cluster.getNextServerId() + SERVER_ID_GAP)
+        .setNextServerId(
+            cluster.getNextServerId()
+                + MIN_SERVER_ID_GAP
+                + Math.floorMod(epochMillis, SERVER_ID_GAP_RANGE))
         .build();
   }
 }

@@ -5,11 +5,15 @@ import io.faro.coordinator.proto.ChangeBatch;
 import io.faro.coordinator.proto.ClusterRecord;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Futures;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's copy of the state. A change takes effect in it at once, and is appended to the log
@@ -18,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
  * and every commit fails.
  */
 public final class StateWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(StateWriter.class);
   private static final int TARGET_BATCH_BYTES = 256 << 10;
   private static final int MAX_QUEUED_BATCHES = 64;
 
@@ -28,6 +33,7 @@ public final class StateWriter {
   /** If {@code appending}, the first batch is in flight or about to be. */
   private final Deque<PendingBatch> batches = new ArrayDeque<>();
 
+  private final boolean createsCluster;
   private long sequence;
   private boolean appending;
   private boolean closed;
@@ -40,12 +46,19 @@ public final class StateWriter {
     this.sequence = committedState.getSequence();
     // The first batch, even if empty, proves that the copy was current.
     batches.add(new PendingBatch());
-    if (!state.hasCluster()) {
+    boolean emptyLog = !state.hasCluster();
+    if (emptyLog) {
       for (Change change : log.getInitialState().getChangesList()) {
         write(change.toBuilder());
         commit();
       }
     }
+    this.createsCluster = emptyLog && state.getCluster().getRecoveryMapVersion() == 0;
+  }
+
+  /** Returns whether this is the first leader of a new cluster, which has issued nothing yet. */
+  public boolean createsCluster() {
+    return createsCluster;
   }
 
   public ClusterState getState() {
@@ -57,8 +70,12 @@ public final class StateWriter {
     Change builtChange = change.build();
     state.applyChange(builtChange);
     PendingBatch batch = getOrAddOpenBatch();
-    batch.changes.addChanges(builtChange);
-    batch.byteCount += builtChange.getSerializedSize();
+    if (builtChange.hasPutCluster()) {
+      batch.clusterChange = builtChange;
+    } else {
+      batch.changes.addChanges(builtChange);
+      batch.byteCount += builtChange.getSerializedSize();
+    }
   }
 
   public void writeCluster(ClusterRecord.Builder cluster) {
@@ -123,9 +140,15 @@ public final class StateWriter {
     }
     PendingBatch batch = batches.getFirst();
     batch.sealed = true;
+    if (batch.clusterChange != null) {
+      batch.changes.addChanges(batch.clusterChange);
+    }
     log.append(batch.changes.setBaseSequence(sequence++).build())
         .whenCompleteAsync(
             (applied, failure) -> {
+              if (!closed && failure != null) {
+                LOG.warn("An append to the Raft log failed: {}", Futures.describeFailure(failure));
+              }
               if (closed || failure != null || !applied) {
                 close();
                 return;
@@ -144,6 +167,10 @@ public final class StateWriter {
   private static final class PendingBatch {
     final ChangeBatch.Builder changes = ChangeBatch.newBuilder();
     final CompletableFuture<Void> committed = new CompletableFuture<>();
+
+    /** Each cluster record replaces the previous one, so only the last is appended. */
+    @Nullable Change clusterChange;
+
     int byteCount;
     boolean sealed;
   }

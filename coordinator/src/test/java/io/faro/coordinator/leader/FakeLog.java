@@ -18,6 +18,7 @@ final class FakeLog implements ReplicatedLog {
       InitialStates.createCluster("cluster", 1, Address.parseList("c1:1,c2:1,c3:1"));
   private long term = 1;
   boolean hasLease = true;
+  int maxBatchBytes;
 
   /** The commits wait for this future, as for a majority. */
   CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
@@ -76,6 +77,7 @@ final class FakeLog implements ReplicatedLog {
   public CompletableFuture<Boolean> append(ChangeBatch batch) {
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     long appendTerm = term;
+    maxBatchBytes = Math.max(maxBatchBytes, batch.getSerializedSize());
     time.schedule(
         Duration.ofMillis(2),
         () -> {

@@ -3,6 +3,7 @@ package io.faro.coordinator.leader;
 import io.faro.coordinator.membership.ServerChannel;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.DiskReport;
@@ -166,6 +167,8 @@ final class FakeServer {
                 drained ? ServerPhase.SERVER_PHASE_DRAINING : ServerPhase.SERVER_PHASE_SERVING)
             .setDrained(drained)
             .setKnownMapVersion(clusterMap.getVersion())
+            .setHighestServerId(
+                clusterMap.getMembers().stream().mapToInt(Member::serverId).max().orElse(0))
             .setAcceptsMapDelta(true)
             .setUnderReplicatedBytes(underReplicatedBytes)
             .setRecentWriteBytes(recentWriteBytes)

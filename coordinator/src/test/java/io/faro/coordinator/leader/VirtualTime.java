@@ -21,6 +21,7 @@ final class VirtualTime implements Platform, EventLoop {
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
   private final RandomGenerator random;
+  long epochOffsetMillis;
   private long nowNanos;
   private long eventCount;
 
@@ -86,7 +87,7 @@ final class VirtualTime implements Platform, EventLoop {
 
   @Override
   public long getEpochMillis() {
-    return 1_800_000_000_000L + nowNanos / 1_000_000;
+    return 1_800_000_000_000L + epochOffsetMillis + nowNanos / 1_000_000;
   }
 
   @Override

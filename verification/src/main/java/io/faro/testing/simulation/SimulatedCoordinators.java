@@ -12,6 +12,7 @@ import io.faro.coordinator.state.ReplicatedLog;
 import io.faro.core.Address;
 import io.faro.core.config.Configuration;
 import io.faro.core.runtime.EventLoop;
+import io.faro.core.runtime.Platform;
 import io.faro.testing.support.Scheduler;
 import io.faro.testing.support.SimulatedNetwork;
 import io.faro.testing.support.SimulatedProcess;
@@ -27,6 +28,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
@@ -50,6 +53,7 @@ final class SimulatedCoordinators {
   private final List<Node> nodes = new ArrayList<>();
   private long term;
   private int leaderIndex = -1;
+  private boolean sequentialIds;
 
   SimulatedCoordinators(
       Scheduler scheduler, SimulatedNetwork network, KeyRing keyRing, String hostPrefix) {
@@ -67,6 +71,11 @@ final class SimulatedCoordinators {
 
   List<Address> getAddresses() {
     return addresses;
+  }
+
+  /** Makes each leader continue the log's application ids, as one of version 0.1.0 does. */
+  void issueSequentialIds() {
+    sequentialIds = true;
   }
 
   StateSnapshot takeSnapshot() {
@@ -105,6 +114,45 @@ final class SimulatedCoordinators {
     nodes.get(leaderIndex).leaderTerm = ++term;
   }
 
+  /** A leader skips application ids by its wall clock and random source, which this can zero. */
+  private final class LeaderPlatform implements Platform {
+    private final SimulatedProcess process;
+
+    LeaderPlatform(SimulatedProcess process) {
+      this.process = process;
+    }
+
+    @Override
+    public long getEpochMillis() {
+      return sequentialIds ? 0 : process.getEpochMillis();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return sequentialIds ? () -> 0 : process.getRandom();
+    }
+
+    @Override
+    public long getNanoTime() {
+      return process.getNanoTime();
+    }
+
+    @Override
+    public EventLoop newEventLoop(String name) {
+      return process.newEventLoop(name);
+    }
+
+    @Override
+    public Executor newBlockingExecutor(String name, int threadCount) {
+      return process.newBlockingExecutor(name, threadCount);
+    }
+
+    @Override
+    public void close() {
+      process.close();
+    }
+  }
+
   private final class Node implements ReplicatedLog, CoordinatorGroup {
     final Address address;
     final SimulatedProcess process;
@@ -118,7 +166,8 @@ final class SimulatedCoordinators {
       this.raftLoop = process.newEventLoop("raft");
       Network host = network.attach(process);
       RpcService service = new RpcService();
-      new CoordinatorService(SETTINGS, process, host, () -> keyRing, this, this).start(service);
+      new CoordinatorService(SETTINGS, new LeaderPlatform(process), host, () -> keyRing, this, this)
+          .start(service);
       try {
         new RpcServer(process, host, () -> keyRing, service).listen(address);
       } catch (IOException e) {

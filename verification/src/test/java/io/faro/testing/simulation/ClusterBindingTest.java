@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class ClusterBindingTest extends SimulationTestBase {
   private final SimulatedCluster cluster = startCluster(Topology.withoutRacks(2));
   private final SimulatedClient driver = new SimulatedClient(cluster, "driver");
-  private final Application application = driver.registerApplication(cluster);
+  private final Application application = registerWithSequentialId(cluster);
 
   @Test
   void oneClientKeepsTheShufflesOfTwoClustersApart() {
@@ -33,7 +33,7 @@ class ClusterBindingTest extends SimulationTestBase {
             cluster.keyRing,
             "other-");
     other.waitUntilHealthy();
-    Application otherApplication = driver.registerApplication(other);
+    Application otherApplication = registerWithSequentialId(other);
 
     Shuffle first = driver.writeShuffle(application, 0, "first cluster");
     Shuffle second = driver.writeShuffle(otherApplication, 0, "second cluster");
@@ -73,6 +73,11 @@ class ClusterBindingTest extends SimulationTestBase {
     assertThatThrownBy(() -> driver.readShuffle(unbound)).hasCauseInstanceOf(FaroException.class);
     cluster.scheduler.runFor(Duration.ofSeconds(3));
     assertThatThrownBy(() -> driver.readShuffle(unbound)).hasMessageContaining("has ended");
+  }
+
+  private Application registerWithSequentialId(SimulatedCluster target) {
+    target.coordinators.issueSequentialIds();
+    return driver.registerApplication(target);
   }
 
   private void reinitializeCluster(long firstApplicationId) {

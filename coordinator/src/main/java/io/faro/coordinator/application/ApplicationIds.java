@@ -1,0 +1,90 @@
+package io.faro.coordinator.application;
+
+import io.faro.coordinator.proto.ClusterRecord;
+import io.faro.coordinator.proto.IdRange;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.InitialStates;
+import io.faro.coordinator.state.StateWriter;
+import io.faro.core.runtime.Platform;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Issues application ids, and tracks those that lost log entries may have issued. A log can be
+ * rolled back unnoticed between any two leaders, so no leader continues its predecessor's sequence.
+ */
+final class ApplicationIds {
+  private final Platform platform;
+  private final StateWriter writer;
+  private final ClusterState state;
+  private boolean sequenceStarted;
+
+  /** The highest end of an unknown range so far, and the lease time at which it appeared. */
+  private long unknownEnd;
+
+  private long unknownSinceMillis;
+
+  ApplicationIds(Platform platform, StateWriter writer) {
+    this.platform = platform;
+    this.writer = writer;
+    this.state = writer.getState();
+  }
+
+  long issueId() {
+    ClusterRecord.Builder cluster = state.getCluster().toBuilder();
+    long nextId = cluster.getNextApplicationId();
+    long issuedId = sequenceStarted ? nextId : selectFirstId(nextId);
+    sequenceStarted = true;
+    if (issuedId > nextId) {
+      cluster.addUnknownApplicationIds(IdRange.newBuilder().setStart(nextId).setEnd(issuedId));
+    }
+    writer.writeCluster(cluster.setNextApplicationId(issuedId + 1));
+    return issuedId;
+  }
+
+  /** Removes {@code applicationId} from the unknown ids, and returns whether it was one. */
+  boolean removeUnknownId(long applicationId) {
+    List<IdRange> ranges = state.getCluster().getUnknownApplicationIdsList();
+    for (int index = 0; index < ranges.size(); index++) {
+      IdRange range = ranges.get(index);
+      if (range.getStart() <= applicationId && applicationId < range.getEnd()) {
+        ClusterRecord.Builder cluster =
+            state.getCluster().toBuilder().removeUnknownApplicationIds(index);
+        Stream.of(
+                range.toBuilder().setEnd(applicationId),
+                range.toBuilder().setStart(applicationId + 1))
+            .filter(part -> part.getStart() < part.getEnd())
+            .forEach(cluster::addUnknownApplicationIds);
+        writer.writeCluster(cluster);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Forgets the unknown ids if none was added after {@code maxExpiredMillis}. A renewal or a report
+   * would have adopted its application, so the leases of the others have expired.
+   */
+  void expireUnknownIds(long leaseMillis, long maxExpiredMillis) {
+    List<IdRange> ranges = state.getCluster().getUnknownApplicationIdsList();
+    long end = ranges.stream().mapToLong(IdRange::getEnd).max().orElse(0);
+    if (end > unknownEnd) {
+      unknownEnd = end;
+      unknownSinceMillis = leaseMillis;
+    } else if (!ranges.isEmpty() && unknownSinceMillis <= maxExpiredMillis) {
+      writer.writeCluster(state.getCluster().toBuilder().clearUnknownApplicationIds());
+    }
+  }
+
+  /**
+   * The clock is ahead of every id that an earlier leader has issued. If it is behind the log, a
+   * random offset separates the leaders that start from the same log.
+   */
+  private long selectFirstId(long nextId) {
+    long clockId = platform.getEpochMillis() * InitialStates.IDS_PER_SECOND / 1_000;
+    return clockId > nextId
+        ? clockId
+        : nextId + platform.getRandom().nextLong(InitialStates.IDS_PER_SECOND);
+  }
+}

@@ -1,0 +1,139 @@
+package io.faro.coordinator.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.coordinator.proto.ClusterRecord;
+import io.faro.coordinator.proto.StateSnapshot;
+import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.RegisterApplicationRequest;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log loses committed entries, with or without {@code coordinator recover}. */
+class RolledBackLogTest {
+  private final FakeCluster cluster = new FakeCluster(2);
+  private final FakeServer server = cluster.servers.get(0);
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, -3_600_000})
+  void applicationIdIsNotIssuedAgainBeforeAnyPeerHasReported(int clockStepMillis) {
+    register("first");
+    StateSnapshot backup = cluster.log.getCommittedState();
+    cluster.servers.forEach(holder -> holder.silent = true);
+    List<Long> issuedIds = new ArrayList<>(List.of(register("lost")));
+    cluster.time.epochOffsetMillis = clockStepMillis;
+    for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+      restore(backup);
+      issuedIds.add(register("after restore " + restoreCount));
+    }
+
+    assertThat(issuedIds).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void laterRegistrationDoesNotEndALostApplication() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    long lostId = register("lost");
+    restore(backup);
+    register("later");
+    reportApplications(List.of(lostId));
+
+    assertThat(cluster.getStatus().getApplicationCount()).isEqualTo(2);
+    assertThat(server.lastInventoryResponse.getEndedApplicationIdsList()).isEmpty();
+  }
+
+  @Test
+  void unknownIdsExpireLikeLeases() {
+    register("first");
+    cluster.runSeconds(590);
+    assertThat(readCluster().getUnknownApplicationIdsList()).isNotEmpty();
+    cluster.runSeconds(20);
+    assertThat(readCluster().getUnknownApplicationIdsList()).isEmpty();
+  }
+
+  @Test
+  void manyLostApplicationsAreAdoptedInBoundedLogEntries() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    List<Long> lostIds = new ArrayList<>();
+    for (int index = 0; index < 2_000; index++) {
+      lostIds.add(register("running " + index));
+      register("without data " + index);
+    }
+    cluster.log.recoverFrom(backup);
+    cluster.failOver();
+    reportApplications(lostIds);
+
+    assertThat(cluster.getStatus().getApplicationCount()).isEqualTo(lostIds.size());
+    assertThat(cluster.log.maxBatchBytes).isLessThan(1 << 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void serverIdIsNotIssuedAgainIfOnlyItsPeersKnowIt(boolean recover) {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    if (recover) {
+      cluster.log.recoverFrom(backup);
+      cluster.failOver();
+    }
+    FakeServer lostServer = cluster.addServer();
+    cluster.runSeconds(6);
+    cluster.servers.forEach(holder -> holder.silent = true);
+    if (recover) {
+      cluster.log.recoverFrom(backup);
+      cluster.failOver();
+    } else {
+      restore(backup);
+    }
+    FakeServer laterServer = cluster.addServer();
+    cluster.runSeconds(6);
+    server.silent = false;
+    cluster.runSeconds(6);
+    lostServer.silent = false;
+    cluster.runSeconds(3);
+
+    assertThat(cluster.getStatus(laterServer).getServerId()).isGreaterThan(lostServer.serverId);
+    assertThat(cluster.getStatus(lostServer).getLive()).isTrue();
+  }
+
+  @Test
+  void serverIdIsNotIssuedAgainIfNoServerOfTheLogKnowsIt() {
+    cluster.servers.forEach(FakeServer::terminate);
+    cluster.runSeconds(1);
+    StateSnapshot backup = cluster.log.getCommittedState();
+    FakeServer lostServer = cluster.addServer();
+    cluster.runSeconds(3);
+    restore(backup);
+    FakeServer laterServer = cluster.addServer();
+    cluster.runSeconds(6);
+
+    assertThat(cluster.getStatus(laterServer).getServerId()).isGreaterThan(lostServer.serverId);
+  }
+
+  private void restore(StateSnapshot backup) {
+    cluster.runSeconds(1);
+    cluster.log.restore(backup);
+    cluster.failOver();
+  }
+
+  private long register(String requestId) {
+    return cluster.registerApplication(
+        RegisterApplicationRequest.newBuilder().setRequestId(requestId));
+  }
+
+  private void reportApplications(List<Long> applicationIds) {
+    Inventory.Builder inventory = Inventory.newBuilder();
+    applicationIds.forEach(
+        id -> inventory.addApplications(ApplicationUsage.newBuilder().setApplicationId(id)));
+    server.inventory = inventory.build();
+    cluster.runSeconds(5);
+  }
+
+  private ClusterRecord readCluster() {
+    return ClusterState.fromSnapshot(cluster.log.getCommittedState()).getCluster();
+  }
+}
