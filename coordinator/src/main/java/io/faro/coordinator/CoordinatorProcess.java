@@ -1,5 +1,6 @@
 package io.faro.coordinator;
 
+import io.faro.coordinator.application.Applications;
 import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.leader.CoordinatorService;
@@ -46,8 +47,12 @@ public final class CoordinatorProcess {
   private static final int IO_THREAD_COUNT = 2;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
+  /** Drivers of 0.2.0 and earlier learn a new address only from the answer to a renewal. */
+  private static final int REDIRECT_INTERVAL_COUNT = 3;
+
   private final Configuration configuration;
   private final CompletableFuture<StopRequest> stopRequest = new CompletableFuture<>();
+  private final CompletableFuture<Integer> exitCode = new CompletableFuture<>();
 
   /** Why the process stops. {@code targetVersion} is empty unless an upgrade ordered it. */
   private record StopRequest(int exitCode, String targetVersion) {}
@@ -116,21 +121,14 @@ public final class CoordinatorProcess {
       Network rpcNetwork,
       NettyNetwork httpNetwork) {
     CoordinatorProcess process = new CoordinatorProcess(configuration);
-    CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+    CompletableFuture<Integer> exitCode = process.exitCode;
     // Halting replaces the exit code 143 of SIGTERM with the actual one.
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(
                 () -> {
                   if (process.requestStop(NodeLifecycle.EXIT_STOPPED, "")) {
-                    Runtime.getRuntime()
-                        .halt(
-                            exitCode
-                                .completeOnTimeout(
-                                    NodeLifecycle.EXIT_FAILED,
-                                    STOP_TIMEOUT.toMillis(),
-                                    TimeUnit.MILLISECONDS)
-                                .join());
+                    Runtime.getRuntime().halt(exitCode.join());
                   }
                 },
                 "faro-shutdown"));
@@ -227,9 +225,32 @@ public final class CoordinatorProcess {
         PageRoutes.createScriptRoute());
   }
 
-  /** Returns whether this is the first request, which decides the exit code. */
-  private boolean requestStop(int exitCode, String targetVersion) {
-    return stopRequest.complete(new StopRequest(exitCode, targetVersion));
+  /**
+   * Returns whether this is the first request, which decides the exit code. A stop joins Ratis's
+   * threads, which a hung disk blocks, so the process halts if the stop takes too long.
+   */
+  private boolean requestStop(int requestedExitCode, String targetVersion) {
+    if (!stopRequest.complete(new StopRequest(requestedExitCode, targetVersion))) {
+      return false;
+    }
+    runAfter(
+        STOP_TIMEOUT,
+        () -> {
+          if (!exitCode.isDone()) {
+            Runtime.getRuntime()
+                .halt(
+                    requestedExitCode == NodeLifecycle.EXIT_REMOVED
+                        ? NodeLifecycle.EXIT_REMOVED
+                        : NodeLifecycle.EXIT_FAILED);
+          }
+        });
+    return true;
+  }
+
+  /** Uses a timer thread of the JDK, which outlasts the platform. */
+  private static void runAfter(Duration delay, Runnable action) {
+    CompletableFuture.delayedExecutor(delay.toMillis(), TimeUnit.MILLISECONDS, Runnable::run)
+        .execute(action);
   }
 
   private void stopForFailure(Throwable failure) {
@@ -265,10 +286,15 @@ public final class CoordinatorProcess {
     }
 
     @Override
-    public void onRemoved() {
-      if (requestStop(NodeLifecycle.EXIT_REMOVED, "")) {
-        LOG.warn("This coordinator was removed from the group");
-      }
+    public void onRemoved(int applicationCount) {
+      int renewIntervalMillis =
+          Applications.computeRenewIntervalMillis(
+              CoordinatorSettings.from(configuration), applicationCount);
+      Duration delay = Duration.ofMillis(renewIntervalMillis).multipliedBy(REDIRECT_INTERVAL_COUNT);
+      LOG.warn(
+          "This coordinator was removed from the group. It exits after {} ms, in which it redirects drivers to the leader",
+          delay.toMillis());
+      runAfter(delay, () -> requestStop(NodeLifecycle.EXIT_REMOVED, ""));
     }
 
     @Override

@@ -10,7 +10,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
+import java.util.Set;
 
 /** A coordinator's data directory, locked against other processes until it is closed. */
 final class DataDirectory implements AutoCloseable {
@@ -62,13 +65,23 @@ final class DataDirectory implements AutoCloseable {
     LocalFiles.writeDurably(path.resolve(IDENTITY_FILE), content);
   }
 
-  void deleteIdentity() throws IOException {
-    Files.delete(path.resolve(IDENTITY_FILE));
-  }
-
   /** Each identity has its own Ratis storage, so a new one never reads an earlier one's log. */
   Path getRaftDirectory(PeerIdentity identity) {
     return path.resolve("raft-" + identity.getPeerId());
+  }
+
+  /** Returns the directory in which Ratis keeps the log and the snapshots. */
+  Path getGroupDirectory(PeerIdentity identity) {
+    return getRaftDirectory(identity).resolve(identity.getGroupId());
+  }
+
+  /** Creates the Ratis storage, or closes one of an earlier version to other users. */
+  void restrictRaftDirectory(PeerIdentity identity) throws IOException {
+    Path raftDirectory = Files.createDirectories(getRaftDirectory(identity));
+    Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(raftDirectory);
+    if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
+      Files.setPosixFilePermissions(raftDirectory, permissions);
+    }
   }
 
   @Override

@@ -45,7 +45,7 @@ public final class GroupBootstrap {
     try (DataDirectory directory = DataDirectory.open(dataDirectory)) {
       PeerIdentity identity =
           directory.readIdentity().orElseThrow(() -> newMissingStateException(directory));
-      OpenSegment.truncateInvalidTail(directory.getRaftDirectory(identity), true);
+      new StorageRepair(directory.getGroupDirectory(identity)).truncateOpenSegment(true);
       StateSnapshot survivor;
       try (RaftMember member =
           new RaftMember(

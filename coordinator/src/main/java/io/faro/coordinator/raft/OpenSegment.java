@@ -7,63 +7,93 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs the last segment of a Ratis log, which Ratis refuses to read after a torn write. A
- * segment is an 8-byte header, entries (varint length, message, CRC32C of both), and zeros.
+ * The last segment of a Ratis log, which Ratis refuses to read after a torn write. A segment is an
+ * 8-byte header, entries (varint length, message, CRC32C of both), and zeros.
  */
 final class OpenSegment {
   private static final Logger LOG = LoggerFactory.getLogger(OpenSegment.class);
   private static final int HEADER_BYTES = 8;
+  private static final int SECTOR_BYTES = 512;
 
-  private OpenSegment() {}
+  private final Path file;
+  private final byte[] content;
+  private int dataEnd;
+  private int validEnd = HEADER_BYTES;
+  private int validEntryCount;
 
-  /**
-   * Truncates the open segment under {@code raftDirectory} at an invalid entry that only zeros
-   * follow, or with {@code dropLaterEntries} at any invalid entry.
-   *
-   * @throws IOException if an invalid entry remains
-   */
-  static void truncateInvalidTail(Path raftDirectory, boolean dropLaterEntries) throws IOException {
-    if (Files.notExists(raftDirectory)) {
-      return;
-    }
-    try (Stream<Path> paths = Files.walk(raftDirectory)) {
-      for (Path file : paths.toList()) {
-        if (file.getFileName().toString().matches("log_inprogress_\\d+")) {
-          truncateFile(file, dropLaterEntries);
-        }
-      }
-    }
-  }
-
-  private static void truncateFile(Path file, boolean dropLaterEntries) throws IOException {
-    byte[] content = Files.readAllBytes(file);
-    int dataEnd = content.length;
+  OpenSegment(Path file) throws IOException {
+    this.file = file;
+    this.content = Files.readAllBytes(file);
+    dataEnd = content.length;
     while (dataEnd > 0 && content[dataEnd - 1] == 0) {
       dataEnd--;
     }
-    int offset = HEADER_BYTES;
-    while (offset < dataEnd && isValidEntry(content, offset)) {
-      offset = (int) findEntryEnd(content, offset);
+    while (validEnd < dataEnd && isValidEntry(content, validEnd)) {
+      validEnd = (int) findEntryEnd(content, validEnd);
+      validEntryCount++;
     }
-    if (offset >= dataEnd) {
+  }
+
+  int getValidEntryCount() {
+    return validEntryCount;
+  }
+
+  /**
+   * Throws unless a crash explains the invalid entry, if there is one. A power loss can keep any
+   * sectors of the last write, and leaves zeros in the others. That write has several entries only
+   * in a group with peers, which also restore what is dropped.
+   */
+  void checkTailIsTorn(boolean hasPeers) throws IOException {
+    if (validEnd >= dataEnd) {
       return;
     }
-    if (findEntryEnd(content, offset) < dataEnd && !dropLaterEntries) {
+    int nextEntry = validEnd + 1;
+    while (nextEntry < dataEnd && !isValidEntry(content, nextEntry)) {
+      nextEntry++;
+    }
+    boolean torn =
+        nextEntry < dataEnd
+            ? hasPeers && hasUnwrittenSector(nextEntry)
+            : findEntryEnd(content, validEnd) >= dataEnd || hasUnwrittenSector(dataEnd);
+    if (!torn) {
       throw new IOException(
           "the entry at byte %d of %s fails its checksum, and other data follows it"
-              .formatted(offset, file));
+              .formatted(validEnd, file));
+    }
+  }
+
+  void truncateInvalidTail() throws IOException {
+    if (validEnd >= dataEnd) {
+      return;
     }
     LOG.warn(
-        "Dropping {} bytes from an invalid entry at byte {} of {}", dataEnd - offset, offset, file);
+        "Dropping {} bytes from an invalid entry at byte {} of {}",
+        dataEnd - validEnd,
+        validEnd,
+        file);
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(offset).force(true);
+      channel.truncate(validEnd).force(true);
     }
+  }
+
+  /** Returns whether a sector that ends by {@code end} has only zeros after the valid entries. */
+  private boolean hasUnwrittenSector(int end) {
+    boolean zeros = true;
+    for (int offset = validEnd; offset < end; offset++) {
+      zeros &= content[offset] == 0;
+      if ((offset + 1) % SECTOR_BYTES == 0) {
+        if (zeros) {
+          return true;
+        }
+        zeros = true;
+      }
+    }
+    return false;
   }
 
   private static boolean isValidEntry(byte[] content, int offset) {

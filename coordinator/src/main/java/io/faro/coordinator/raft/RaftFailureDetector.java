@@ -6,8 +6,8 @@ import java.util.OptionalLong;
 
 /**
  * Detects the states that Ratis never leaves, so that the process can exit and be restarted. One
- * failed write causes them, as on a full disk or at the limit of open files. It counts the polls of
- * {@link RaftNode} instead of time, so a pause of the process is not a failure.
+ * failed or hung write causes them, as on a full disk or at the limit of open files. It counts the
+ * polls of {@link RaftNode} instead of time, so a pause of the process is not a failure.
  */
 final class RaftFailureDetector {
   /** Ratis closes a removed member. This many polls tell that apart from a failure. */
@@ -19,8 +19,12 @@ final class RaftFailureDetector {
   /** About 30 s, in which the thread that applies entries may also write a snapshot. */
   private static final int MAX_STALLED_POLLS = 300;
 
-  private OptionalLong laggingIndex = OptionalLong.empty();
-  private int stalledPollCount;
+  /** About 10 s. A leader commits nothing before its own flush, so the others must take over. */
+  private static final int MAX_STALLED_LEADER_POLLS = 100;
+
+  private final StallCounter applyStall = new StallCounter();
+  private final StallCounter flushStall = new StallCounter();
+  private final StallCounter responseStall = new StallCounter();
   private int closedPollCount;
   private int idleCandidatePollCount;
 
@@ -38,12 +42,20 @@ final class RaftFailureDetector {
           new IOException("the Raft election has stopped; see its earlier log messages"));
     }
     OptionalLong index = member.findLaggingAppliedIndex();
-    stalledPollCount = index.isPresent() && index.equals(laggingIndex) ? stalledPollCount + 1 : 0;
-    laggingIndex = index;
-    if (stalledPollCount >= MAX_STALLED_POLLS) {
+    if (applyStall.recordPoll(index) >= MAX_STALLED_POLLS) {
       return Optional.of(
           new IOException(
               "the committed Raft entries after " + index.getAsLong() + " are not being applied"));
+    }
+    boolean leadsPeers = member.getInfo().isLeader() && member.listVoters().size() > 1;
+    if (flushStall.recordPoll(member.findLaggingFlushIndex())
+        >= (leadsPeers ? MAX_STALLED_LEADER_POLLS : MAX_STALLED_POLLS)) {
+      return Optional.of(
+          new IOException("a write of the Raft log hangs; check the disk of data-dir"));
+    }
+    if (responseStall.recordPoll(member.findLaggingResponseCount()) >= MAX_STALLED_POLLS) {
+      return Optional.of(
+          new IOException("a Raft request of a peer hangs; check the disk of data-dir"));
     }
     return member
         .getStateMachine()

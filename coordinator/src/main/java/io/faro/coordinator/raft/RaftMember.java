@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -56,12 +57,14 @@ final class RaftMember implements AutoCloseable {
 
   private final PeerIdentity identity;
   private final VoteGate gate = new VoteGate();
-  private final RaftStateMachine stateMachine = new RaftStateMachine();
+  private final RaftStateMachine stateMachine;
   private final ClientId clientId = ClientId.randomId();
   private final QuorumTracker quorum;
   private final RaftRpc rpc;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private final AtomicLong receivedCount = new AtomicLong();
+  private final AtomicLong respondedCount = new AtomicLong();
   private volatile @Nullable IOException threadFailure;
 
   /** Starts the server with its gate closed. It blocks while the log is read. */
@@ -74,7 +77,10 @@ final class RaftMember implements AutoCloseable {
             ? List.of(newPeer(identity.getPeerId(), identity.getAddress()))
             : List.of();
     quorum = new QuorumTracker(RaftPeerId.valueOf(identity.getPeerId()));
-    rpc = new RaftRpc(identity, gate, quorum, sender);
+    directory.restrictRaftDirectory(identity);
+    StorageRepair repair = new StorageRepair(directory.getGroupDirectory(identity));
+    stateMachine = new RaftStateMachine(repair);
+    rpc = new RaftRpc(identity, gate, quorum, sender, repair::syncLogDirectory);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(identity.getPeerId()))
@@ -94,7 +100,8 @@ final class RaftMember implements AutoCloseable {
                 })
             .build();
     try {
-      OpenSegment.truncateInvalidTail(directory.getRaftDirectory(identity), false);
+      repair.restoreMovedSnapshots();
+      repair.truncateOpenSegment(false);
       server.start();
       division = server.getDivision(groupId);
       checkNoEntryIsMissing(division.getRaftLog(), stateMachine);
@@ -190,6 +197,26 @@ final class RaftMember implements AutoCloseable {
         : OptionalLong.empty();
   }
 
+  /** Returns the last flushed index if appended entries follow it; otherwise empty. */
+  OptionalLong findLaggingFlushIndex() {
+    RaftLog log = division.getRaftLog();
+    long flushIndex = log.getFlushIndex();
+    TermIndex lastEntry = log.getLastEntryTermIndex();
+    return lastEntry != null && flushIndex < lastEntry.getIndex()
+        ? OptionalLong.of(flushIndex)
+        : OptionalLong.empty();
+  }
+
+  /**
+   * Returns the number of answered requests of peers if another is in progress; otherwise empty.
+   */
+  OptionalLong findLaggingResponseCount() {
+    long responseCount = respondedCount.get();
+    return responseCount < receivedCount.get()
+        ? OptionalLong.of(responseCount)
+        : OptionalLong.empty();
+  }
+
   Optional<RaftPeer> findLeader() {
     return Optional.ofNullable(getInfo().getLeaderId())
         .map(leaderId -> division.getRaftConf().getPeer(leaderId));
@@ -227,7 +254,12 @@ final class RaftMember implements AutoCloseable {
 
   RaftMessage receive(Method<RaftMessage, RaftMessage> method, RaftMessage message)
       throws IOException {
-    return rpc.receive(server, method, message);
+    receivedCount.incrementAndGet();
+    try {
+      return rpc.receive(server, method, message);
+    } finally {
+      respondedCount.incrementAndGet();
+    }
   }
 
   CompletableFuture<Boolean> append(ChangeBatch batch) {

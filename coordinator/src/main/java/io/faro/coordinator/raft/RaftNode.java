@@ -28,9 +28,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -50,6 +52,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int POLLS_PER_WARNING = 100;
+  private static final int MAX_LAGGING_POLLS = 50;
+  private static final int MAX_REQUESTER_ADDRESSES = 16;
   private static final int RECEIVER_THREAD_COUNT = 4;
 
   /** What the node asks of its process. */
@@ -57,7 +61,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     /** An upgrade has ordered this process to exit and start with {@code targetVersion}. */
     void onRestartOrdered(String targetVersion);
 
-    void onRemoved();
+    /** The node still names the leader to the drivers of {@code applicationCount} applications. */
+    void onRemoved(int applicationCount);
 
     void onFailed(Throwable failure);
   }
@@ -71,6 +76,13 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final PeerMonitor monitor;
   private final GroupManager groupManager;
   private final RaftFailureDetector failureDetector = new RaftFailureDetector();
+  private final StallCounter replicationStall = new StallCounter();
+
+  /** The coordinators that have polled this one in up to the last 10 s. */
+  private final Set<String> requesterAddresses = new HashSet<>();
+
+  private volatile boolean lagging;
+  private volatile boolean removed;
   private volatile @Nullable RaftMember member;
   private volatile List<String> silentAddresses = List.of();
   private boolean initialStateStored;
@@ -143,7 +155,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   /** Returns whether this coordinator is a voter whose log is known to be current. */
   public boolean isCaughtUp() {
     RaftMember current = member;
-    return current != null && current.getGate().isCaughtUp() && current.isVoter();
+    return current != null && current.getGate().isCaughtUp() && current.isVoter() && !lagging;
   }
 
   /** Passes the leadership on, if this coordinator has it and a follower is ready. */
@@ -167,6 +179,12 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   @Override
   public String getLeaderAddress() {
+    if (removed) {
+      return monitor
+          .findLeader(getMember().getIdentity().getGroupId())
+          .map(PeerState::getAddress)
+          .orElse("");
+    }
     return Optional.ofNullable(member)
         .flatMap(RaftMember::findLeader)
         .map(RaftPeer::getAddress)
@@ -223,9 +241,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
     RaftMember started = new RaftMember(directory, identity, monitor::call);
     if (started.listVoters().isEmpty()) {
-      LOG.warn("The Raft log in {} is empty, so this coordinator joins as a new member", directory);
+      // The identity stays until a leader replaces it, because 'recover' needs it.
+      LOG.warn(
+          "The Raft log in {} names no member, so this coordinator waits to join as a new one; without another coordinator, use 'faro coordinator recover'",
+          directory);
       started.close();
-      directory.deleteIdentity();
     } else {
       initialStateStored = identity.hasInitialState();
       member = started;
@@ -268,15 +288,30 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
                     response.getPosition().getCurrentTerm() >= current.getInfo().getCurrentTerm());
     Set<String> addresses = groupManager.listAddresses();
     leader.ifPresent(response -> addresses.addAll(response.getVoterAddressesList()));
+    if (leader.isEmpty()) {
+      // The leader may have joined while this coordinator was down.
+      addresses.addAll(requesterAddresses);
+    }
+    if (pollCount % POLLS_PER_WARNING == 0) {
+      requesterAddresses.clear();
+    }
     monitor.poll(addresses);
-    if (leader.filter(PeerState::getRequesterRemoved).isPresent()) {
-      listener.onRemoved();
+    if (!removed && leader.filter(PeerState::getRequesterRemoved).isPresent()) {
+      removed = true;
+      listener.onRemoved(current.getStateMachine().getApplicationCount());
+    }
+    if (removed) {
       return;
     }
     failureDetector.pollFailure(current).ifPresent(listener::onFailed);
     if (!current.getInfo().isAlive()) {
       return;
     }
+    long lastIndex = current.getPosition().getLastLogIndex();
+    boolean behind = leader.isPresent() && lastIndex < leader.get().getPosition().getLastLogIndex();
+    lagging =
+        replicationStall.recordPoll(behind ? OptionalLong.of(lastIndex) : OptionalLong.empty())
+            >= MAX_LAGGING_POLLS;
     if (!current.getGate().isCaughtUp()) {
       advanceGate(
           current,
@@ -327,6 +362,9 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   }
 
   private PeerState handlePoll(PeerStateRequest request) {
+    if (requesterAddresses.size() < MAX_REQUESTER_ADDRESSES) {
+      requesterAddresses.add(Address.parse(request.getRequesterAddress()).toString());
+    }
     PeerState.Builder state = describeSelf().toBuilder();
     monitor
         .getObservation(request.getRequesterAddress())

@@ -52,21 +52,33 @@ final class RaftRpc implements RaftServerRpc {
         String address, Method<RaftMessage, RaftMessage> method, RaftMessage request);
   }
 
+  /** Makes the vote that Ratis has saved survive a power loss. */
+  interface VoteSyncer {
+    void syncVote() throws IOException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftRpc.class);
 
   private final PeerIdentity identity;
   private final VoteGate gate;
   private final QuorumTracker quorum;
   private final Sender sender;
+  private final VoteSyncer voteSyncer;
   private final Map<RaftPeerId, String> addressesById = new ConcurrentHashMap<>();
   private final Map<RaftPeerId, FollowerInfo> followersById = new ConcurrentHashMap<>();
   private final AtomicBoolean requestedVote = new AtomicBoolean();
 
-  RaftRpc(PeerIdentity identity, VoteGate gate, QuorumTracker quorum, Sender sender) {
+  RaftRpc(
+      PeerIdentity identity,
+      VoteGate gate,
+      QuorumTracker quorum,
+      Sender sender,
+      VoteSyncer voteSyncer) {
     this.identity = identity;
     this.gate = gate;
     this.quorum = quorum;
     this.sender = sender;
+    this.voteSyncer = voteSyncer;
   }
 
   /** Called when this leader starts to replicate to {@code follower}. */
@@ -87,7 +99,11 @@ final class RaftRpc implements RaftServerRpc {
     if (method.equals(PeerMethods.REQUEST_VOTE)) {
       RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(body);
       checkReceived(request.getServerRequest(), acceptsCandidate(request));
-      return encodeMessage(server.requestVote(request));
+      RequestVoteReplyProto reply = server.requestVote(request);
+      if (!request.getPreVote() && reply.getServerReply().getSuccess()) {
+        voteSyncer.syncVote();
+      }
+      return encodeMessage(reply);
     }
     if (method.equals(PeerMethods.APPEND_ENTRIES)) {
       AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(body);
@@ -108,6 +124,9 @@ final class RaftRpc implements RaftServerRpc {
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     requestedVote.set(true);
     checkGate(acceptsCandidate(request));
+    if (!request.getPreVote()) {
+      voteSyncer.syncVote();
+    }
     return sendRequest(
         PeerMethods.REQUEST_VOTE,
         request.getServerRequest(),
@@ -130,11 +149,6 @@ final class RaftRpc implements RaftServerRpc {
             AppendEntriesReplyProto.parser());
     if (reply.getResult() != AppendResult.NOT_LEADER) {
       quorum.recordConfirmation(follower.getId(), request.getLeaderTerm(), sendNanos);
-    }
-    if (reply.getResult() == AppendResult.SUCCESS && request.getEntriesCount() == 0) {
-      // A follower answers a heartbeat with the end of its log, which may hold stale entries that
-      // were never compared. Ratis 3.2 would count those as replicated.
-      return reply.toBuilder().setNextIndex(follower.getNextIndex()).build();
     }
     if (reply.getResult() == AppendResult.INCONSISTENCY
         && reply.getNextIndex() <= follower.getMatchIndex()) {

@@ -8,11 +8,8 @@ import io.faro.core.LocalFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -37,8 +34,17 @@ final class RaftStateMachine extends BaseStateMachine {
   static final Message APPLIED = Message.valueOf("applied");
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final StorageRepair repair;
   private ClusterState state = new ClusterState();
   private volatile @Nullable Throwable logFailure;
+
+  RaftStateMachine(StorageRepair repair) {
+    this.repair = repair;
+  }
+
+  synchronized int getApplicationCount() {
+    return state.getApplications().size();
+  }
 
   synchronized StateSnapshot getSnapshot() {
     return state.toSnapshot();
@@ -67,6 +73,8 @@ final class RaftStateMachine extends BaseStateMachine {
               super.initialize(server, groupId, raftStorage);
               storage.init(raftStorage);
               loadSnapshot();
+              // Ratis reads the log next.
+              repair.deleteSegmentsBeforeGap(getLastAppliedTermIndex().getIndex());
             });
   }
 
@@ -100,6 +108,8 @@ final class RaftStateMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     LocalFiles.writeDurably(file.toPath(), getSnapshot().toByteArray());
     FileInfo fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    // Ratis prefers a snapshot with a digest, and now deletes the entries that the older one needs.
+    StorageRepair.syncPath(file.toPath().resolveSibling("."));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, position));
     return position.getIndex();
   }
@@ -107,6 +117,11 @@ final class RaftStateMachine extends BaseStateMachine {
   /** Ratis requires the paused state while it installs a snapshot from the leader. */
   @Override
   public void pause() {
+    try {
+      repair.syncReceivedSnapshots();
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot sync the leader's snapshot", e);
+    }
     getLifeCycle().compareAndTransition(LifeCycle.State.RUNNING, LifeCycle.State.PAUSING);
     getLifeCycle().compareAndTransition(LifeCycle.State.PAUSING, LifeCycle.State.PAUSED);
   }
@@ -114,24 +129,7 @@ final class RaftStateMachine extends BaseStateMachine {
   @Override
   public void reinitialize() throws IOException {
     getLifeCycle().startAndTransition(this::loadSnapshot);
-    syncInstalledSnapshot();
-  }
-
-  /** Ratis installs a snapshot by renaming its directory, and syncs nothing. */
-  private void syncInstalledSnapshot() throws IOException {
-    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
-    Path file = snapshot.getFile().getPath().toAbsolutePath();
-    Path directory = Objects.requireNonNull(file.getParent());
-    for (Path path :
-        List.of(
-            file,
-            MD5FileUtil.getDigestFileForFile(file.toFile()).toPath(),
-            directory,
-            directory.resolve(".."))) {
-      try (FileChannel channel = FileChannel.open(path)) {
-        channel.force(true);
-      }
-    }
+    repair.syncGroupDirectory();
   }
 
   private void loadSnapshot() throws IOException {
