@@ -34,8 +34,7 @@ class ApplicationIdentityTest {
   void logDoesNotHoldTheRequestIdThatReturnsTheToken() {
     cluster.registerApplication(newRequest("secret-request"));
 
-    assertThat(cluster.log.getCommittedState().toByteString().toStringUtf8())
-        .doesNotContain("secret-request");
+    assertThat(cluster.log.getCommittedState().toString()).doesNotContain("secret-request");
   }
 
   @Test
