@@ -172,7 +172,11 @@ final class ScriptedServer {
   }
 
   void fillDisks() {
-    writeRefusal = WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
+    refuseWrites(WriteRefusal.WRITE_REFUSAL_DISKS_FULL);
+  }
+
+  void refuseWrites(WriteRefusal refusal) {
+    writeRefusal = refusal;
     drain();
   }
 
@@ -190,6 +194,10 @@ final class ScriptedServer {
 
   void pause() {
     process.pause();
+  }
+
+  void resume() {
+    process.resume();
   }
 
   void releaseHeldAnswers() {

@@ -6,6 +6,7 @@ import io.faro.core.Durability;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Principal;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,92 @@ class SocketLimitTest extends ClientTestBase {
     clientHost.setSocketLimit(Integer.MAX_VALUE);
 
     assertComplete(read, Duration.ofSeconds(5));
+  }
+
+  @Test
+  void waitsForSocketsInsteadOfUsingOtherServers() {
+    startCluster(30);
+    clientHost.setSocketLimit(0);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofSeconds(5));
+    clientHost.setSocketLimit(1);
+    scheduler.runFor(Duration.ofSeconds(5));
+    clientHost.setSocketLimit(Integer.MAX_VALUE);
+    await(commit, SECOND);
+
+    clientHost.setSocketLimit(0);
+    RecordedRead read = startRead(newOtherClient());
+    scheduler.runFor(Duration.ofSeconds(5));
+    clientHost.setSocketLimit(Integer.MAX_VALUE);
+
+    assertComplete(read, SECOND);
+    assertThat(client.getStatistics().singleCopySliceCount()).isZero();
+    assertThat(servers.subList(3, 30)).allMatch(server -> server.probeCount == 0);
+  }
+
+  /** Each application could hold one connection while it waits for its second. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 10, 25})
+  void concurrentApplicationsShareTheSockets(int socketLimit) {
+    startCluster(20);
+    clientHost.setSocketLimit(socketLimit);
+    List<CompletableFuture<MapCommit>> attempts = new ArrayList<>();
+    for (int applicationId = 1; applicationId <= 30; applicationId++) {
+      handle = newHandle(applicationId);
+      attempts.add(startAttempt(applicationId, 100));
+    }
+
+    attempts.forEach(attempt -> await(attempt, Duration.ofSeconds(20)));
+
+    assertThat(listHolderIds()).isSubsetOf(1, 2, 3);
+    assertThat(client.getStatistics().singleCopySliceCount()).isZero();
+  }
+
+  @Test
+  void recoversAtItsLimitFromAPauseOfAllServers() {
+    startCluster(40);
+    clientHost.setSocketLimit(100);
+    servers.forEach(ScriptedServer::pause);
+    List<CompletableFuture<MapCommit>> attempts = new ArrayList<>();
+    for (int applicationId = 1; applicationId <= 20; applicationId++) {
+      handle = newHandle(applicationId);
+      attempts.add(startAttempt(applicationId, 100));
+    }
+    scheduler.runFor(Duration.ofSeconds(4));
+
+    servers.forEach(ScriptedServer::resume);
+
+    await(
+        CompletableFuture.allOf(attempts.toArray(CompletableFuture<?>[]::new)),
+        Duration.ofSeconds(5));
+    assertThat(client.getStatistics().singleCopySliceCount()).isZero();
+    assertThat(commits)
+        .allMatch(commit -> LocationHint.getCandidateDepth(commit.locationHint()) <= 8);
+  }
+
+  @Test
+  void readsFromMoreServersThanItHasSockets() {
+    startCluster(4, Durability.DISK);
+    createHandle(Durability.DISK, List.of(List.of(1), List.of(2), List.of(3), List.of(4)));
+    commitAttempt(0, 6000);
+    client.close();
+    scheduler.runFor(SECOND);
+    clientHost.setSocketLimit(2);
+
+    assertComplete(startRead(newOtherClient()), Duration.ofSeconds(30));
+  }
+
+  @Test
+  void aSearchWithoutSocketsNamesNoAttempt() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    clientHost.setSocketLimit(0);
+
+    CompletableFuture<long[]> search =
+        newOtherClient().findMissingAttempts(handle, newRequest(0, 4), SECOND);
+
+    assertThat(awaitFailure(search, Duration.ofSeconds(125), FaroException.class))
+        .hasMessageContaining("cannot create a socket");
   }
 
   /** Lets 30 applications write and read within a second each, one second apart. */

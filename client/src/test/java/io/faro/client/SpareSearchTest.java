@@ -58,6 +58,25 @@ class SpareSearchTest extends ClientTestBase {
     assertThat(listHolderIds()).containsAll(order.subList(SERVER_COUNT - 2, SERVER_COUNT));
   }
 
+  /** The hint is the deepest candidate that the attempt has used in any group. */
+  @Test
+  void aDeepHintDoesNotDelayAReadFromTheDisksOfThePrimaries() {
+    MapCommit commit = commitAttempt(0, 100);
+    commits.set(
+        0,
+        new MapCommit(
+            0,
+            LocationHint.addLocation(commit.locationHint(), 0, 200),
+            commit.bytesPerPartition()));
+    getServer(1).isCached = false;
+    getServer(2).isCached = false;
+
+    assertComplete(startRead(client), SECOND);
+
+    assertThat(servers.stream().filter(server -> server.locateCount > 0).count())
+        .isLessThanOrEqualTo(CandidateDepths.WRITE_SPARES);
+  }
+
   @Test
   void savesWithinTheLimitIfOneOfTwoRacksIsSilent() {
     publishClusterMap(

@@ -2,9 +2,12 @@ package io.faro.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.transport.proto.WriteRefusal;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a writer tells its caller and the operator about a write that fails or waits. */
 class WriteDiagnosisTest extends ClientTestBase {
@@ -17,6 +20,30 @@ class WriteDiagnosisTest extends ClientTestBase {
     assertThat(
             awaitFailure(startAttempt(1, 3000), Duration.ofSeconds(4), OutOfSpaceException.class))
         .hasMessageContainingAll("the disks of all servers are full", "server1:1: disks full");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE_REFUSAL_DECOMMISSIONING", "WRITE_REFUSAL_DISKS_FAILED"})
+  void doesNotWaitForAServerThatWillTakeNoWrites(WriteRefusal refusal) {
+    startCluster(3);
+    servers.forEach(ScriptedServer::fillDisks);
+    getServer(1).refuseWrites(refusal);
+
+    awaitFailure(startAttempt(0, 100), Duration.ofSeconds(4), OutOfSpaceException.class);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRITE_REFUSAL_DECOMMISSIONING", "WRITE_REFUSAL_DISKS_FULL"})
+  void findsNewServersIfAllKnownOnesRefuse(WriteRefusal refusal) {
+    startCluster(3);
+    servers.forEach(server -> server.refuseWrites(refusal));
+    servers.add(new ScriptedServer(this, 4));
+    servers.add(new ScriptedServer(this, 5));
+    publishClusterMap();
+
+    await(startAttempt(0, 100), Duration.ofSeconds(2));
+
+    assertThat(listHolderIds()).containsExactly(4, 5);
   }
 
   @Test

@@ -364,7 +364,7 @@ public final class RpcConnection {
       RpcException cause =
           localFailure != null
               ? RpcException.from(localFailure)
-              : new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, describeProblem(reason));
+              : RpcException.ofConnectionFailure(describeProblem(reason), !stream.hasSocket());
       closed.complete(cause);
       opened.completeExceptionally(cause);
       List<PendingCall<?>> calls = List.copyOf(pendingCalls.values());

@@ -9,14 +9,29 @@ public final class RpcException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final RpcError error;
+  private final boolean lacksSocket;
 
   public RpcException(ErrorCode code, String message) {
     this(RpcError.newBuilder().setCode(code).setMessage(message).build());
   }
 
   public RpcException(RpcError error) {
+    this(error, false);
+  }
+
+  private RpcException(RpcError error, boolean lacksSocket) {
     super(error.getMessage(), null, false, false);
     this.error = error;
+    this.lacksSocket = lacksSocket;
+  }
+
+  static RpcException ofConnectionFailure(String message, boolean lacksSocket) {
+    return new RpcException(
+        RpcError.newBuilder()
+            .setCode(ErrorCode.ERROR_CODE_CONNECTION_FAILED)
+            .setMessage(message)
+            .build(),
+        lacksSocket);
   }
 
   /**
@@ -39,6 +54,11 @@ public final class RpcException extends RuntimeException {
 
   public ErrorCode getCode() {
     return error.getCode();
+  }
+
+  /** Returns whether this process could not create a socket, which says nothing about the peer. */
+  public boolean lacksSocket() {
+    return lacksSocket;
   }
 
   public RpcError getError() {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record ClientContext(
     Platform platform,
     ReclaimingNetwork network,
+    SocketQueue sockets,
     EventLoop loop,
     ClientSettings settings,
     ClientListener listener,
@@ -28,9 +29,11 @@ public record ClientContext(
       ClientSettings settings,
       ClientListener listener) {
     long originNanos = platform.getNanoTime() - Duration.ofDays(2).toNanos();
+    SocketQueue sockets = new SocketQueue(loop, () -> platform.getNanoTime() - originNanos);
     return new ClientContext(
         platform,
-        new ReclaimingNetwork(platform, network, loop, originNanos),
+        new ReclaimingNetwork(network, loop, sockets),
+        sockets,
         loop,
         settings,
         listener,

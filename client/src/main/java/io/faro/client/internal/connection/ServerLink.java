@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Each server also relays which others the coordinator finds silent. Those count as down until
  * they answer a probe, so the clients of a job do not wait for one timeout each.
+ *
+ * <p>A probe that lacks a socket waits in the {@link SocketQueue}, and leaves the state unchanged.
  */
 public final class ServerLink {
   /** What this client knows of the server. The cluster map only gives the initial state. */
@@ -66,9 +68,12 @@ public final class ServerLink {
   private @Nullable RpcConnection connection;
   private EventLoop.@Nullable Timer pingTimer;
   private Set<Integer> relayedSilentIds = Set.of();
-  private boolean disksFull;
+  private WriteRefusal writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
   private boolean credentialRefused;
   private boolean lacksSocket;
+  private boolean queuedForSocket;
+  private long socketTicket;
+  private long probeRequestNanos;
   private int readerCount;
   private boolean probing;
   private boolean closed;
@@ -78,6 +83,9 @@ public final class ServerLink {
   private int generation;
 
   private long probeStartNanos;
+
+  /** Unlike {@link #probeStartNanos}, it includes the wait for a socket. */
+  private long connectStartNanos;
 
   /** When a probe last ended or a drain was announced; 0 if the next probe is due at once. */
   private long evidenceNanos;
@@ -137,7 +145,24 @@ public final class ServerLink {
   }
 
   public boolean hasFullDisks() {
-    return state == State.DRAINING && disksFull;
+    return state == State.DRAINING && writeRefusal == WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
+  }
+
+  /**
+   * Returns whether the server takes no pushes, and no restart or drain in progress is the cause.
+   */
+  public boolean isOutOfService() {
+    return !isWritable()
+        && (isReportedDead()
+            || member.status() == Member.Status.DECOMMISSIONING
+            || (state == State.DRAINING
+                && (writeRefusal == WriteRefusal.WRITE_REFUSAL_DECOMMISSIONING
+                    || writeRefusal == WriteRefusal.WRITE_REFUSAL_DISKS_FAILED)));
+  }
+
+  /** Returns whether the probe waits for a socket, or has only just been granted one. */
+  public boolean waitsForSocket() {
+    return lacksSocket && probing && !isProbePending(RECHECK_TIMEOUT);
   }
 
   /** Returns whether the server may be disconnected only because this process lacks sockets. */
@@ -176,12 +201,12 @@ public final class ServerLink {
 
   /** Returns whether a connection has been opening for less than {@code maxAge}. */
   public boolean isConnecting(Duration maxAge) {
-    return state == State.CONNECTING && probing && !context.hasElapsed(probeStartNanos, maxAge);
+    return state == State.CONNECTING && probing && !context.hasElapsed(connectStartNanos, maxAge);
   }
 
   /** Returns whether the server is down by outdated evidence, and a probe will soon renew it. */
   public boolean isRechecking() {
-    return isOutdated() && probing && !context.hasElapsed(probeStartNanos, RECHECK_TIMEOUT);
+    return isOutdated() && probing && !isProbePending(RECHECK_TIMEOUT);
   }
 
   /**
@@ -226,21 +251,46 @@ public final class ServerLink {
   }
 
   private boolean isProbePending(Duration minAge) {
-    return probing && context.hasElapsed(probeStartNanos, minAge);
+    return probing && !queuedForSocket && context.hasElapsed(probeStartNanos, minAge);
   }
 
   /** Connects if necessary and asks for the phase, unless a probe is in progress. */
   public void probe() {
+    probeRequestNanos = context.getNanos();
     if (probing || closed) {
       return;
     }
     probing = true;
     probeStartNanos = context.getNanos();
+    connectStartNanos = probeStartNanos;
     if (getConnection() != null) {
       requestPhase();
+      return;
+    }
+    socketTicket = context.sockets().takeTicket();
+    if (context.sockets().hasWaitingLink()) {
+      awaitSocket();
     } else {
       openConnection();
     }
+  }
+
+  private void awaitSocket() {
+    lacksSocket = true;
+    queuedForSocket = true;
+    lastProblem = context.sockets().getLastFailure();
+    context.sockets().addWaitingLink(socketTicket, this);
+  }
+
+  /** Ends the wait for a socket. Returns false if no request needs the connection any more. */
+  boolean useSocket() {
+    queuedForSocket = false;
+    probing = !context.hasElapsed(probeRequestNanos, RECHECK_TIMEOUT);
+    if (probing) {
+      probeStartNanos = context.getNanos();
+      openConnection();
+    }
+    return probing;
   }
 
   private void openConnection() {
@@ -257,20 +307,16 @@ public final class ServerLink {
             }
           } else if (failure == null) {
             onConnected(opened);
-          } else if (context.network().isReclaiming()) {
+          } else if (RpcException.from(failure).lacksSocket()) {
             // A failed probe would divert requests to spares, which need further sockets.
-            lacksSocket = true;
-            context.loop().schedule(CONNECT_WAIT, () -> retryConnection(probeGeneration));
+            context
+                .sockets()
+                .setLastFailure(String.valueOf(RpcException.from(failure).getMessage()));
+            awaitSocket();
           } else {
             failProbe(RpcException.from(failure));
           }
         });
-  }
-
-  private void retryConnection(int probeGeneration) {
-    if (probeGeneration == generation) {
-      openConnection();
-    }
   }
 
   /** Keeps the connection from being reclaimed until {@link #removeReader}. */
@@ -295,6 +341,10 @@ public final class ServerLink {
   @Override
   public String toString() {
     return member.describe();
+  }
+
+  ServerTable getTable() {
+    return table;
   }
 
   boolean hasRefusedCredential() {
@@ -341,14 +391,14 @@ public final class ServerLink {
   }
 
   /** A slice watches every server that has one of its copies, until the slice is saved. */
-  boolean isIdle() {
+  boolean isIdle(Duration minQuietTime) {
     return watches.isEmpty()
         && readerCount == 0
         && !calls.hasPendingCall()
-        && context.hasElapsed(calls.getLastResponseNanos(), RpcConnection.SILENCE_TIMEOUT);
+        && context.hasElapsed(calls.getLastResponseNanos(), minQuietTime);
   }
 
-  /** Closes the connection of an idle link. The state changes at once, so no call can race it. */
+  /** Closes a connection without a call. The state changes at once, so no call can race it. */
   void reclaimConnection() {
     closeConnection();
     lacksSocket = true;
@@ -387,10 +437,12 @@ public final class ServerLink {
   private void closeConnection() {
     generation++;
     probing = false;
+    queuedForSocket = false;
+    context.sockets().removeWaitingLink(socketTicket);
     if (connection != null) {
       connection.close();
       connection = null;
-      context.network().removeConnectedLink(this);
+      context.sockets().removeConnectedLink(this);
     }
   }
 
@@ -404,7 +456,7 @@ public final class ServerLink {
       return;
     }
     connection = opened;
-    context.network().addConnectedLink(this);
+    context.sockets().addConnectedLink(this);
     relayedSilentIds = Set.of();
     credentialRefused = false;
     opened
@@ -438,7 +490,7 @@ public final class ServerLink {
     if (isRechecking()) {
       notifyWatches();
     }
-    lacksSocket = context.network().hasRecentSocketFailure();
+    lacksSocket = false;
     credentialRefused = failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
     setState(State.DOWN, String.valueOf(failure.getMessage()));
     finishProbe();
@@ -459,7 +511,7 @@ public final class ServerLink {
 
   private void setPhase(PhaseNotice notice) {
     WriteRefusal refusal = notice.getWriteRefusal();
-    disksFull = refusal == WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
+    writeRefusal = refusal;
     switch (notice.getPhase()) {
       case SERVER_PHASE_SERVING -> setState(State.UP, "connected");
       case SERVER_PHASE_DRAINING ->
@@ -480,7 +532,7 @@ public final class ServerLink {
   private void onClosed(RpcConnection closedConnection, RpcException cause) {
     if (closedConnection == connection) {
       connection = null;
-      context.network().removeConnectedLink(this);
+      context.sockets().removeConnectedLink(this);
       evidenceNanos = 0;
       boolean idle = state == State.UP && !calls.hasPendingCall() && watches.isEmpty();
       setState(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));

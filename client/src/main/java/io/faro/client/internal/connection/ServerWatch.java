@@ -34,6 +34,14 @@ public final class ServerWatch {
     return links.stream().anyMatch(filter);
   }
 
+  /** Stops watching the links that match {@code filter}. */
+  public void removeIf(Predicate<ServerLink> filter) {
+    for (ServerLink link : links.stream().filter(filter).toList()) {
+      links.remove(link);
+      link.removeWatch(this);
+    }
+  }
+
   public void close() {
     links.forEach(link -> link.removeWatch(this));
     links.clear();

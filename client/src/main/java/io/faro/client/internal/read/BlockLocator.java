@@ -279,6 +279,10 @@ final class BlockLocator implements LocateCall.Listener {
       startCalls(round);
       return true;
     }
+    if (round.serverWithoutSocket != null) {
+      awaitSocket(round.serverWithoutSocket);
+      return true;
+    }
     if (round.connecting || (round.holderUnavailable && !round.holderDown && !delayed)) {
       // If every holder is up and has a pending request, more requests would only add to the load.
       return true;
@@ -321,6 +325,16 @@ final class BlockLocator implements LocateCall.Listener {
       listener.onExhausted();
     }
     return true;
+  }
+
+  /** A wider search would need more sockets. A search without retries has no other timeout. */
+  private void awaitSocket(ServerLink link) {
+    lastProblem = link.describeProblem();
+    markDelayed();
+    if (!history.allowsRetries()
+        && context.hasElapsed(searchStartNanos, context.settings().readTimeout())) {
+      listener.onFailed(new FaroException("cannot search " + handle + ": " + lastProblem));
+    }
   }
 
   /** While a holder has a request, every other one is a hedge. */

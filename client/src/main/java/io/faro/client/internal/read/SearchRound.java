@@ -5,6 +5,7 @@ import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Hashing;
 import io.faro.core.placement.CandidateDepths;
+import io.faro.core.placement.GroupPlacement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -64,6 +65,9 @@ final class SearchRound {
   /** Whether such a holder is down, and not merely slow to answer. */
   boolean holderDown;
 
+  /** A server on which the search depends, and whose connection waits for a socket. */
+  @Nullable ServerLink serverWithoutSocket;
+
   /** Whether any server on which the search depends is known to be down. */
   boolean serverDown;
 
@@ -95,10 +99,12 @@ final class SearchRound {
     int hintedDepth = Math.min(target.getHintedDepth(), candidates.size());
     List<DiskCandidate> diskCandidates = new ArrayList<>();
     boolean holderConnecting = false;
+    boolean holderWaitsForSocket = false;
     ServerLink downHolder = null;
     for (int index = 0; index < hintedDepth; index++) {
       boolean isHolder = index < target.holderCount;
-      if (!isHolder && !diskCandidates.isEmpty()) {
+      // A hint covers all groups of its attempt, so most reads have no block on a deep holder.
+      if ((!isHolder || index >= CandidateDepths.WRITE_SPARES) && !diskCandidates.isEmpty()) {
         break;
       }
       ServerLink link = candidates.getLink(index);
@@ -118,6 +124,12 @@ final class SearchRound {
       } else {
         holderConnecting |= link.isConnecting(HOLDER_CONNECT_WAIT);
         boolean needed = recordUnavailable(target, link);
+        if (link.waitsForSocket()) {
+          holderWaitsForSocket = true;
+          if (index + 1 >= GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
+            break;
+          }
+        }
         holderUnavailable |= needed;
         holderDown |= needed && !link.isReadable();
         if (downHolder == null && isHolder && needed && !link.isReadable()) {
@@ -131,7 +143,7 @@ final class SearchRound {
       ServerLink link = Collections.min(diskCandidates, DiskCandidate.ORDER).link;
       boolean isHolder = target.listHolders(servers).contains(link);
       addQuery(link, target, false, isHolder && !history.hasResponded(target, link));
-    } else {
+    } else if (!holderWaitsForSocket) {
       // The level 0 list of the same streams covers the rest of the cluster.
       int depth =
           target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, REPAIR_DEPTH);
@@ -196,6 +208,7 @@ final class SearchRound {
       return false;
     }
     unavailableServer = unavailableServer == null ? link : unavailableServer;
+    serverWithoutSocket = link.waitsForSocket() ? link : serverWithoutSocket;
     serverDown |= link.getState() == ServerLink.State.DOWN;
     probing |= link.getState() == ServerLink.State.CONNECTING || link.isRechecking();
     return true;

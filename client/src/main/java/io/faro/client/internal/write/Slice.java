@@ -190,6 +190,10 @@ final class Slice {
       return;
     }
     Copies.probeUnconfirmed(copies);
+    if (context.sockets().hasShortage()) {
+      // The selection below watches again those that the slice still needs.
+      watch.removeIf(link -> !hasUsed(link, false));
+    }
     if (countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
       addMissingCopies();
     }
@@ -272,6 +276,10 @@ final class Slice {
     }
     newCopies.forEach(this::addCopy);
     consideredCount = selector.getConsideredCount();
+    if (copies.isEmpty() && consideredCount == candidates.size()) {
+      // Servers may have joined since the map of the handle.
+      sender.getServers().refreshClusterMap();
+    }
     ServerLink failedLink = selector.getFailedLink();
     if (failedLink != null && countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
       recordLostServer(failedLink, context.getNanos());
@@ -294,9 +302,10 @@ final class Slice {
     return true;
   }
 
-  /** After two ping intervals, the watch has renewed all evidence. */
+  /** After two ping intervals, the watch has renewed all evidence, unless it lacks sockets. */
   private boolean awaitsRechecks() {
-    return !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
+    return !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT)
+        || context.sockets().hasShortage();
   }
 
   /** Moves each late copy that is still queued, and hedges the others. */
@@ -385,6 +394,9 @@ final class Slice {
    * the servers that are merely slow, and cause further timeouts.
    */
   private void watchSparesIfSilent() {
+    if (context.sockets().hasShortage()) {
+      return;
+    }
     int depth = 0;
     if (countMissingCopies() > 0
         && sender.getServers().hasRecentTimeout()

@@ -56,14 +56,17 @@ record WriteFailure(String problem, boolean outOfSpace) {
     return servers.getContext().settings().writeTimeout();
   }
 
-  /** A server that restarts may return with space, whereas a dead one is not waited for. */
+  /**
+   * A server that restarts may return with space, whereas one that is out of service is not waited
+   * for.
+   */
   private static boolean areAllDisksFull(CandidateList candidates) {
     boolean sawFullDisks = false;
     for (int index = 0; index < candidates.size(); index++) {
       ServerLink link = candidates.getLink(index);
       if (link.hasFullDisks()) {
         sawFullDisks = true;
-      } else if (!link.isReportedDead() || link.isWritable()) {
+      } else if (!link.isOutOfService()) {
         return false;
       }
     }

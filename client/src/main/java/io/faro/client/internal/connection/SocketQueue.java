@@ -1,0 +1,172 @@
+package io.faro.client.internal.connection;
+
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * Shares a client's sockets among the links of all its applications while the process cannot create
+ * more, as at its limit of open files. Links wait in order, and idle connections are closed for
+ * them. Confined to the client's loop.
+ */
+public final class SocketQueue {
+  /** An I/O thread has freed the descriptor of a closed connection by the next step. */
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(10);
+
+  /** After this time without a new connection, the waiting applications may block each other. */
+  private static final Duration STALL_TIMEOUT = ServerLink.PING_INTERVAL;
+
+  /** A stall closes at most this part of the candidates, so that most requests can finish. */
+  private static final int PREEMPTION_DIVISOR = 4;
+
+  private final EventLoop loop;
+  private final LongSupplier clock;
+
+  /** Oldest connection first. */
+  private final Set<ServerLink> connectedLinks = new LinkedHashSet<>();
+
+  /** A link that fails again returns to its position. */
+  private final NavigableMap<Long, ServerLink> waitingLinksByTicket = new TreeMap<>();
+
+  private long lastTicket;
+  private int grantCount = 1;
+  private boolean failedSinceStep;
+  private boolean stepScheduled;
+  private long failureNanos;
+  private long progressNanos;
+  private String lastFailure = "";
+
+  /** {@code clock} is {@link ClientContext#getNanos}. */
+  SocketQueue(EventLoop loop, LongSupplier clock) {
+    this.loop = loop;
+    this.clock = clock;
+  }
+
+  /** Returns whether links wait, or the creation of a socket has just failed. */
+  public boolean hasShortage() {
+    return !waitingLinksByTicket.isEmpty() || !hasElapsed(failureNanos, STALL_TIMEOUT);
+  }
+
+  String getLastFailure() {
+    return lastFailure;
+  }
+
+  boolean hasWaitingLink() {
+    return !waitingLinksByTicket.isEmpty();
+  }
+
+  long takeTicket() {
+    return ++lastTicket;
+  }
+
+  void addWaitingLink(long ticket, ServerLink link) {
+    waitingLinksByTicket.put(ticket, link);
+    scheduleStep();
+  }
+
+  void removeWaitingLink(long ticket) {
+    waitingLinksByTicket.remove(ticket);
+  }
+
+  void addConnectedLink(ServerLink link) {
+    connectedLinks.add(link);
+    progressNanos = clock.getAsLong();
+  }
+
+  void removeConnectedLink(ServerLink link) {
+    connectedLinks.remove(link);
+  }
+
+  /** Records a connection that got no socket, whether it is to a server or to a coordinator. */
+  void recordFailure() {
+    if (!hasShortage()) {
+      progressNanos = clock.getAsLong();
+    }
+    failureNanos = clock.getAsLong();
+    failedSinceStep = true;
+    scheduleStep();
+  }
+
+  void setLastFailure(String message) {
+    lastFailure = message;
+  }
+
+  private void scheduleStep() {
+    if (!stepScheduled) {
+      stepScheduled = true;
+      loop.schedule(STEP_INTERVAL, this::runStep);
+    }
+  }
+
+  /**
+   * Frees sockets after a failure. Otherwise it grants those that the previous step has freed, and
+   * twice as many in each further step.
+   */
+  private void runStep() {
+    stepScheduled = false;
+    if (failedSinceStep) {
+      failedSinceStep = false;
+      grantCount = Math.max(1, reclaimConnections());
+    } else {
+      int grantedCount = 0;
+      while (grantedCount < grantCount && !waitingLinksByTicket.isEmpty()) {
+        grantedCount += waitingLinksByTicket.pollFirstEntry().getValue().useSocket() ? 1 : 0;
+      }
+      grantCount = Math.max(1, 2 * grantedCount);
+    }
+    if (!waitingLinksByTicket.isEmpty()) {
+      scheduleStep();
+    }
+  }
+
+  /** Closes all long idle connections, and others for the waiting links. Returns their number. */
+  private int reclaimConnections() {
+    List<ServerLink> idleLinks =
+        connectedLinks.stream()
+            .filter(link -> link.isIdle(ServerLink.CONNECT_WAIT))
+            .sorted(Comparator.comparingLong(ServerLink::getLastResponseNanos))
+            .toList();
+    int count = 0;
+    for (ServerLink link : idleLinks) {
+      if (count < Math.max(1, waitingLinksByTicket.size())
+          || link.isIdle(RpcConnection.SILENCE_TIMEOUT)) {
+        link.reclaimConnection();
+        count++;
+      }
+    }
+    return count == 0 && hasElapsed(progressNanos, STALL_TIMEOUT) ? preemptConnections() : count;
+  }
+
+  /**
+   * An application that waits for a socket also holds some: for the first copy of a slice, or for
+   * located blocks. Closing such a connection costs a repeated request, and ends a deadlock.
+   */
+  private int preemptConnections() {
+    Set<ServerTable> waitingTables = new HashSet<>();
+    waitingLinksByTicket.values().forEach(link -> waitingTables.add(link.getTable()));
+    List<ServerLink> candidates =
+        connectedLinks.stream()
+            .filter(link -> waitingTables.contains(link.getTable()))
+            .filter(link -> !link.getCalls().hasPendingCall())
+            .toList();
+    int count =
+        Math.min(
+            waitingLinksByTicket.size(),
+            (candidates.size() + PREEMPTION_DIVISOR - 1) / PREEMPTION_DIVISOR);
+    candidates.subList(0, count).forEach(ServerLink::reclaimConnection);
+    progressNanos = clock.getAsLong();
+    return count;
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return clock.getAsLong() - startNanos >= duration.toNanos();
+  }
+}
