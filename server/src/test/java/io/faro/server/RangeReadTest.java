@@ -74,6 +74,24 @@ class RangeReadTest extends ClusterFixture {
   }
 
   @Test
+  void servesASmallReadWhileLargeReadsHoldAllOtherMemory() {
+    Runnable endDelay = cluster.getFiles(1).delayReads(TestClient.TIMEOUT.multipliedBy(2));
+    // These claim to be cached, and so hold the memory of cached reads, as unsent responses do.
+    List<CompletableFuture<Reply<FetchResponse>>> largeReads =
+        LongStream.of(uncachedAttemptIds).mapToObj(id -> startFetch(id, true)).toList();
+    waitUntil(() -> cluster.getStatus(1).waitingReadCount() > largeReads.size() / 2);
+
+    Reply<LocateResponse> reply = TestClient.await(startLocate(cachedAttemptId, true));
+
+    assertThat(BlockRanges.decode(reply.response().getBlockRanges().asReadOnlyByteBuffer()).size())
+        .isOne();
+    assertThat(largeReads).noneMatch(CompletableFuture::isDone);
+    reply.payload().release();
+    endDelay.run();
+    largeReads.forEach(read -> TestClient.await(read).payload().release());
+  }
+
+  @Test
   void dropsCancelledReads() {
     Runnable endDelay = cluster.getFiles(1).delayReads(TestClient.TIMEOUT);
 

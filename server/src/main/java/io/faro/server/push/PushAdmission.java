@@ -6,6 +6,7 @@ import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
@@ -13,12 +14,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which pushes get buffer space. Waiting requests are served by fair queuing, with equal
  * bytes for each application, and redirects first. The last tenth of the buffer is a reserve, from
- * which redirects and small applications borrow instead of waiting. Thread-safe.
+ * which redirects and small applications borrow instead of waiting. One application may hold only a
+ * share of the buffer in reservations, because it decides how soon it fills them. Thread-safe.
  */
 final class PushAdmission {
   /** A wave takes 5% of the fleet, so half of this reserve holds what it redirects. */
@@ -26,6 +29,14 @@ final class PushAdmission {
 
   /** The dirty bytes of a small application, so that four fit in their half of the reserve. */
   private static final int SMALL_APPLICATION_DIVISOR = 8;
+
+  /** The part of the buffer that the credits and incomplete pushes of one application may hold. */
+  private static final int RESERVED_SHARE_DIVISOR = 4;
+
+  private static final Comparator<Waiter> SERVICE_ORDER =
+      Comparator.comparing((Waiter waiter) -> !waiter.isRedirect())
+          .thenComparingLong(Waiter::finishTag)
+          .thenComparingLong(Waiter::sequence);
 
   /** Bounds the heap of the waiting requests to about 64 MiB. */
   private static final int MAX_WAITER_COUNT = 1 << 17;
@@ -39,7 +50,11 @@ final class PushAdmission {
     REPAIR
   }
 
-  private record FlowKey(Kind kind, long applicationId) {}
+  private record FlowKey(Kind kind, long applicationId) {
+    static FlowKey of(Kind kind, long applicationId) {
+      return new FlowKey(kind, kind == Kind.REPAIR ? 0 : applicationId);
+    }
+  }
 
   /** The waiting requests of one application and kind. */
   private static final class Flow {
@@ -64,6 +79,7 @@ final class PushAdmission {
   private final LongSupplier freeBytes;
   private final LongUnaryOperator dirtyBytesByApplication;
   private final long reserveBytes;
+  private final long shareBytes;
   private final WaiterDispatcher dispatcher = new WaiterDispatcher(this, this::pollGrant);
   private final Map<FlowKey, Flow> flows = new HashMap<>();
 
@@ -76,11 +92,13 @@ final class PushAdmission {
    */
   private @Nullable Waiter expiredHead;
 
-  private final PriorityQueue<Waiter> waiters =
-      new PriorityQueue<>(
-          Comparator.comparing((Waiter waiter) -> !waiter.isRedirect())
-              .thenComparingLong(Waiter::finishTag)
-              .thenComparingLong(Waiter::sequence));
+  private final PriorityQueue<Waiter> waiters = new PriorityQueue<>(SERVICE_ORDER);
+
+  /** The requests that wait for their application's share, and so hold up no other. */
+  private final Map<Long, PriorityQueue<Waiter>> deferredByApplication = new LinkedHashMap<>();
+
+  private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
+  private int waiterCount;
 
   /** The finish tags of the redirect and of the other request that were served last. */
   private long redirectTag;
@@ -98,20 +116,26 @@ final class PushAdmission {
     this.freeBytes = freeBytes;
     this.dirtyBytesByApplication = dirtyBytesByApplication;
     this.reserveBytes = capacityBytes / RESERVE_DIVISOR;
+    this.shareBytes = capacityBytes / RESERVED_SHARE_DIVISOR;
   }
 
   /** Reserves space now, unless it is short or a waiting request has precedence. */
   synchronized @Nullable Reservation tryReserve(long applicationId, long byteCount, Kind kind) {
+    FlowKey key = FlowKey.of(kind, applicationId);
+    if (!fitsShare(key, byteCount)
+        || (kind != Kind.REDIRECT && deferredByApplication.containsKey(key.applicationId))) {
+      return null;
+    }
     long availableBytes = getAvailableBytes();
     if (waiters.isEmpty() && byteCount <= subtractReserve(availableBytes)) {
-      return newReservation(applicationId, byteCount, false);
+      return newReservation(key, applicationId, byteCount, false);
     }
     return byteCount <= getBorrowableBytes(applicationId, kind, availableBytes)
-        ? newReservation(applicationId, byteCount, true)
+        ? newReservation(key, applicationId, byteCount, true)
         : null;
   }
 
-  /** Returns the largest size for which {@link #tryReserve} would succeed. */
+  /** Returns the largest size for which {@link #tryReserve} would find space. */
   synchronized long getAdmissibleBytes(long applicationId, Kind kind) {
     long availableBytes = getAvailableBytes();
     long byteCount = waiters.isEmpty() ? subtractReserve(availableBytes) : 0;
@@ -130,14 +154,15 @@ final class PushAdmission {
     if (reservation != null) {
       return CompletableFuture.completedFuture(reservation);
     }
-    FlowKey key = new FlowKey(kind, kind == Kind.REPAIR ? 0 : applicationId);
+    FlowKey key = FlowKey.of(kind, applicationId);
     Flow flow = flows.getOrDefault(key, new Flow());
-    if (flow.waiterCount >= MAX_WAITER_COUNT - waiters.size()) {
+    if (flow.waiterCount >= MAX_WAITER_COUNT - waiterCount) {
       return CompletableFuture.failedFuture(
-          newUnavailableException(waiters.size() + " requests wait for buffer space"));
+          newUnavailableException(waiterCount + " requests wait for buffer space"));
     }
     flows.put(key, flow);
     flow.waiterCount++;
+    waiterCount++;
     if (expiredHead != null && expiredHead.key.equals(key)) {
       expiredHead = null;
     }
@@ -181,7 +206,7 @@ final class PushAdmission {
   }
 
   synchronized int getWaiterCount() {
-    return waiters.size();
+    return waiterCount;
   }
 
   private long getAvailableBytes() {
@@ -206,7 +231,29 @@ final class PushAdmission {
         : 0;
   }
 
+  private boolean fitsShare(FlowKey key, long byteCount) {
+    long heldBytes = reservedBytesByApplication.getOrDefault(key.applicationId, 0L);
+    return heldBytes == 0 || heldBytes + byteCount <= shareBytes;
+  }
+
+  /** Leaves a request at the head of {@link #waiters} only if it fits its application's share. */
+  private void applyShares() {
+    for (PriorityQueue<Waiter> deferred : deferredByApplication.values()) {
+      if (fitsShare(deferred.element().key, deferred.element().byteCount)) {
+        waiters.add(deferred.remove());
+      }
+    }
+    deferredByApplication.values().removeIf(PriorityQueue::isEmpty);
+    while (!waiters.isEmpty() && !fitsShare(waiters.element().key, waiters.element().byteCount)) {
+      Waiter waiter = waiters.remove();
+      deferredByApplication
+          .computeIfAbsent(waiter.key.applicationId, id -> new PriorityQueue<>(SERVICE_ORDER))
+          .add(waiter);
+    }
+  }
+
   private @Nullable Runnable pollGrant() {
+    applyShares();
     Waiter waiter = waiters.peek();
     if (waiter == null) {
       return null;
@@ -225,18 +272,22 @@ final class PushAdmission {
       ordinaryTag = Math.max(ordinaryTag, waiter.finishTag);
     }
     Reservation reservation =
-        newReservation(waiter.applicationId, waiter.byteCount, waiter.isRedirect());
+        newReservation(waiter.key, waiter.applicationId, waiter.byteCount, waiter.isRedirect());
     return () -> waiter.result.complete(reservation);
   }
 
   private void failWaiters(boolean all, RpcException failure) {
     List<Waiter> removed = new ArrayList<>();
     synchronized (this) {
-      if (waiters.isEmpty() || expiredTags.size() > MAX_WAITER_COUNT) {
+      if (waiterCount == 0 || expiredTags.size() > MAX_WAITER_COUNT) {
         expiredTags.clear();
       }
       Waiter head = waiters.peek();
-      waiters.removeIf(waiter -> (all || !waiter.isNeeded.getAsBoolean()) && removed.add(waiter));
+      Predicate<Waiter> fails =
+          waiter -> (all || !waiter.isNeeded.getAsBoolean()) && removed.add(waiter);
+      waiters.removeIf(fails);
+      deferredByApplication.values().forEach(deferred -> deferred.removeIf(fails));
+      deferredByApplication.values().removeIf(PriorityQueue::isEmpty);
       expiredHead = !all && removed.contains(head) ? head : null;
       removed.forEach(this::removeFromFlow);
       removed.forEach(waiter -> expiredTags.merge(waiter.key, waiter.finishTag, Math::min));
@@ -245,16 +296,25 @@ final class PushAdmission {
   }
 
   private void removeFromFlow(Waiter waiter) {
+    waiterCount--;
     flows.computeIfPresent(waiter.key, (key, flow) -> --flow.waiterCount == 0 ? null : flow);
   }
 
-  private Reservation newReservation(long applicationId, long byteCount, boolean borrows) {
+  private void addReservedBytes(FlowKey key, long byteCount) {
     reservedBytes += byteCount;
+    if (reservedBytesByApplication.merge(key.applicationId, byteCount, Long::sum) == 0) {
+      reservedBytesByApplication.remove(key.applicationId);
+    }
+  }
+
+  private Reservation newReservation(
+      FlowKey key, long applicationId, long byteCount, boolean borrows) {
+    addReservedBytes(key, byteCount);
     borrowedBytes =
         borrows
             ? Math.min(reserveBytes, borrowedBytes + byteCount)
             : Math.max(0, borrowedBytes - byteCount);
-    return new Reservation(applicationId, byteCount);
+    return new Reservation(key, applicationId, byteCount);
   }
 
   private static RpcException newUnavailableException(String message) {
@@ -263,10 +323,12 @@ final class PushAdmission {
 
   /** Space that is set aside for one push. */
   final class Reservation {
+    private final FlowKey key;
     private final long applicationId;
     private long byteCount;
 
-    private Reservation(long applicationId, long byteCount) {
+    private Reservation(FlowKey key, long applicationId, long byteCount) {
+      this.key = key;
       this.applicationId = applicationId;
       this.byteCount = byteCount;
     }
@@ -281,7 +343,7 @@ final class PushAdmission {
     /** Returns the space. Idempotent. */
     void release() {
       synchronized (PushAdmission.this) {
-        reservedBytes -= byteCount;
+        addReservedBytes(key, -byteCount);
         byteCount = 0;
       }
       serveWaiters();

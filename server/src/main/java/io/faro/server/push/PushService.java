@@ -210,6 +210,9 @@ public final class PushService {
             : admissibleBytes;
     long grantBytes =
         grants.computeGrant(call.getSession().getId(), spaceBytes, platform.getNanoTime());
+    if (!ApplicationTable.isFromApplication(call)) {
+      response.setDiskBytesPerSecond(store.getStatistics().diskBytesPerSecond());
+    }
     response
         .setGrantBytes(grantBytes)
         .setCongested(admissibleBytes <= 2L * pushBytes)

@@ -4,14 +4,15 @@ import io.faro.server.request.WaiterDispatcher;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Shares a fixed amount of memory among applications. The one that holds least goes next, and a
  * grant leaves a quarter of that application's usage free. So one application takes up to 4/5, and
- * competing ones converge to equal shares. Otherwise small requests go before large ones.
- * Thread-safe; futures complete with no lock held.
+ * competing ones converge to equal shares. Otherwise small requests go before large ones. The
+ * applications that receive their responses slowly share one half. Thread-safe; futures complete
+ * with no lock held.
  */
 final class MemoryBudget {
   private static final int SHARE_FACTOR = 4;
@@ -32,6 +34,7 @@ final class MemoryBudget {
   private static final long MAX_QUEUED_HEAP_BYTES = 64 << 20;
 
   private static final int WAITER_HEAP_BYTES = 512;
+  private static final int MAX_SLOW_APPLICATIONS = 10_000;
 
   private static final Comparator<Waiter> DEADLINE_ORDER =
       Comparator.comparingLong(Waiter::deadlineBytes).thenComparingLong(Waiter::sequenceNumber);
@@ -49,13 +52,18 @@ final class MemoryBudget {
       CompletableFuture<Reservation> result) {}
 
   private final long capacityBytes;
+  private final Comparator<Waiter> serviceOrder =
+      Comparator.comparingLong((Waiter waiter) -> getReservedBytes(waiter.applicationId))
+          .thenComparing(DEADLINE_ORDER);
   private final WaiterDispatcher dispatcher = new WaiterDispatcher(this, this::pollGrant);
 
   private final Map<Long, Queue<Waiter>> waitersByApplication = new LinkedHashMap<>();
 
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private final Map<Long, Long> queuedHeapBytesByApplication = new HashMap<>();
+  private final Set<Long> slowApplicationIds = new LinkedHashSet<>();
   private long reservedBytes;
+  private long slowReservedBytes;
   private long queuedHeapBytes;
   private long requestCount;
 
@@ -85,7 +93,7 @@ final class MemoryBudget {
               requestBytes + WAITER_HEAP_BYTES,
               isNeeded,
               new CompletableFuture<>());
-      if (waitersByApplication.isEmpty() && fits(waiter)) {
+      if (hasRoom(applicationId, byteCount)) {
         return CompletableFuture.completedFuture(new Reservation(applicationId, byteCount));
       }
       long ownHeapBytes = queuedHeapBytesByApplication.getOrDefault(applicationId, 0L);
@@ -100,6 +108,24 @@ final class MemoryBudget {
     }
     dispatcher.serveWaiters();
     return waiter.result;
+  }
+
+  /** Returns whether {@link #reserve} would not wait. */
+  synchronized boolean hasRoom(long applicationId, long byteCount) {
+    return (waitersByApplication.isEmpty()
+            || (!slowApplicationIds.contains(applicationId) && findNextQueue() == null))
+        && fitsSlowShare(applicationId, byteCount)
+        && fits(applicationId, byteCount);
+  }
+
+  /** Records whether the application's last large response held its memory for long. */
+  synchronized void setSlow(long applicationId, boolean slow) {
+    if (slow ? slowApplicationIds.add(applicationId) : slowApplicationIds.remove(applicationId)) {
+      slowReservedBytes += (slow ? 1 : -1) * getReservedBytes(applicationId);
+    }
+    if (slowApplicationIds.size() > MAX_SLOW_APPLICATIONS) {
+      setSlow(slowApplicationIds.iterator().next(), false);
+    }
   }
 
   /** Fails the waiting requests that are no longer needed. */
@@ -128,18 +154,31 @@ final class MemoryBudget {
     return waitersByApplication.values().stream().mapToInt(Queue::size).sum();
   }
 
-  private @Nullable Runnable pollGrant() {
-    if (waitersByApplication.isEmpty()) {
-      return null;
+  /** Of the slow applications only the first competes, and only if it fits their half. */
+  private @Nullable Queue<Waiter> findNextQueue() {
+    Queue<Waiter> next = findFirstQueue(false);
+    Queue<Waiter> slow = findFirstQueue(true);
+    return slow != null
+            && fitsSlowShare(slow.element().applicationId, slow.element().byteCount)
+            && (next == null || serviceOrder.compare(slow.element(), next.element()) < 0)
+        ? slow
+        : next;
+  }
+
+  private @Nullable Queue<Waiter> findFirstQueue(boolean slow) {
+    Queue<Waiter> first = null;
+    for (Queue<Waiter> waiters : waitersByApplication.values()) {
+      if (slowApplicationIds.contains(waiters.element().applicationId) == slow
+          && (first == null || serviceOrder.compare(waiters.element(), first.element()) < 0)) {
+        first = waiters;
+      }
     }
-    Queue<Waiter> waiters =
-        Collections.min(
-            waitersByApplication.values(),
-            Comparator.comparing(
-                Queue::element,
-                Comparator.comparingLong((Waiter first) -> getReservedBytes(first.applicationId))
-                    .thenComparing(DEADLINE_ORDER)));
-    if (!fits(waiters.element())) {
+    return first;
+  }
+
+  private @Nullable Runnable pollGrant() {
+    Queue<Waiter> waiters = findNextQueue();
+    if (waiters == null || !fits(waiters.element().applicationId, waiters.element().byteCount)) {
       return null;
     }
     Waiter waiter = waiters.remove();
@@ -161,10 +200,16 @@ final class MemoryBudget {
     }
   }
 
-  private boolean fits(Waiter waiter) {
+  private boolean fits(long applicationId, long byteCount) {
     return reservedBytes == 0
-        || capacityBytes - reservedBytes - waiter.byteCount
-            >= getReservedBytes(waiter.applicationId) / SHARE_FACTOR;
+        || capacityBytes - reservedBytes - byteCount
+            >= getReservedBytes(applicationId) / SHARE_FACTOR;
+  }
+
+  private boolean fitsSlowShare(long applicationId, long byteCount) {
+    return slowReservedBytes == 0
+        || slowReservedBytes + byteCount <= capacityBytes / 2
+        || !slowApplicationIds.contains(applicationId);
   }
 
   private long getReservedBytes(long applicationId) {
@@ -173,6 +218,7 @@ final class MemoryBudget {
 
   private void addReservedBytes(long applicationId, long byteCount) {
     reservedBytes += byteCount;
+    slowReservedBytes += slowApplicationIds.contains(applicationId) ? byteCount : 0;
     addToTotal(reservedBytesByApplication, applicationId, byteCount);
   }
 
@@ -205,6 +251,11 @@ final class MemoryBudget {
       this.applicationId = applicationId;
       this.byteCount = byteCount;
       addReservedBytes(applicationId, byteCount);
+    }
+
+    /** See {@link MemoryBudget#setSlow}. */
+    void setSlow(boolean slow) {
+      MemoryBudget.this.setSlow(applicationId, slow);
     }
 
     /** Returns all memory beyond {@code remainingBytes} to the budget. */

@@ -7,25 +7,32 @@ import io.faro.server.read.MemoryBudget.Reservation;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.Reply;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
  * Admits reads to the server's read memory. Each holds its memory from before it touches the store
  * until its response has left the process, so slow readers cannot exhaust the server. Large disk
- * reads have their own half of it, so that cached and small reads do not wait for a disk.
- * Thread-safe.
+ * reads have their own half of it, so that cached and small reads do not wait for a disk. Reads
+ * with a small response have an eighth for when the rest is held by slow readers. Thread-safe.
  */
 final class ReadAdmission {
   /** A disk read up to this size costs little more than its seek. */
   static final int SMALL_READ_BYTES = 128 << 10;
 
+  /** A response that takes longer to leave the process marks its application as slow. */
+  private static final Duration SLOW_RESPONSE_TIME = Duration.ofSeconds(2);
+
   /**
    * What one step of a read needs.
    *
    * @param memoryBytes the most that the step allocates
+   * @param payloadBytes the most that it sends as blocks
    * @param diskBytes the most that it reads from disks
    * @param heapBytes what it retains while it waits
    * @param isAwaited false once the caller has stopped waiting
@@ -33,6 +40,7 @@ final class ReadAdmission {
   record Demand(
       long applicationId,
       long memoryBytes,
+      long payloadBytes,
       long diskBytes,
       int heapBytes,
       BooleanSupplier isAwaited) {}
@@ -40,25 +48,36 @@ final class ReadAdmission {
   private final Counters counters;
   private final MemoryBudget fastReadBudget;
   private final MemoryBudget diskReadBudget;
+  private final MemoryBudget smallResponseBudget;
+  private final List<MemoryBudget> budgets;
+  private final LongSupplier nanoClock;
   private final AtomicLong queuedDiskBytes = new AtomicLong();
 
-  ReadAdmission(Counters counters, long capacityBytes) {
+  ReadAdmission(LongSupplier nanoClock, Counters counters, long capacityBytes) {
+    this.nanoClock = nanoClock;
     this.counters = counters;
-    this.fastReadBudget = new MemoryBudget(capacityBytes / 2);
-    this.diskReadBudget = new MemoryBudget(capacityBytes / 2);
+    long smallBytes = capacityBytes / 8;
+    this.fastReadBudget = new MemoryBudget((capacityBytes - smallBytes) / 2);
+    this.diskReadBudget = new MemoryBudget((capacityBytes - smallBytes) / 2);
+    this.smallResponseBudget = new MemoryBudget(smallBytes);
+    this.budgets = List.of(fastReadBudget, diskReadBudget, smallResponseBudget);
   }
 
   int getWaiterCount() {
-    return fastReadBudget.getWaiterCount() + diskReadBudget.getWaiterCount();
+    return budgets.stream().mapToInt(MemoryBudget::getWaiterCount).sum();
   }
 
   long getReservedBytes() {
-    return fastReadBudget.getReservedBytes() + diskReadBudget.getReservedBytes();
+    return budgets.stream().mapToLong(MemoryBudget::getReservedBytes).sum();
   }
 
   void removeAbandonedWaiters() {
-    fastReadBudget.removeAbandonedWaiters();
-    diskReadBudget.removeAbandonedWaiters();
+    budgets.forEach(MemoryBudget::removeAbandonedWaiters);
+  }
+
+  /** Returns whether a read of cached data would get {@code memoryBytes} without waiting. */
+  boolean hasRoom(long applicationId, long memoryBytes) {
+    return fastReadBudget.hasRoom(applicationId, memoryBytes);
   }
 
   /** Returns the bytes that accepted reads have yet to get from disks. */
@@ -84,11 +103,13 @@ final class ReadAdmission {
 
   private CompletableFuture<Reservation> reserve(Demand demand) {
     MemoryBudget budget = demand.diskBytes <= SMALL_READ_BYTES ? fastReadBudget : diskReadBudget;
-    return budget.reserve(
-        demand.applicationId,
-        demand.memoryBytes + demand.heapBytes,
-        demand.heapBytes,
-        demand.isAwaited);
+    long byteCount = demand.memoryBytes + demand.heapBytes;
+    if (demand.payloadBytes + demand.heapBytes <= 2 * SMALL_READ_BYTES
+        && demand.diskBytes <= SMALL_READ_BYTES
+        && !budget.hasRoom(demand.applicationId, byteCount)) {
+      budget = smallResponseBudget;
+    }
+    return budget.reserve(demand.applicationId, byteCount, demand.heapBytes, demand.isAwaited);
   }
 
   private <T> CompletableFuture<T> runReserved(
@@ -106,6 +127,12 @@ final class ReadAdmission {
     counters.add(Counter.FETCHED_BYTES, payload.readableBytes());
     CompletableFuture<Void> sent = call.respond(reply.response(), payload);
     reservation.shrinkTo(responseBytes);
-    return sent;
+    if (responseBytes <= SMALL_READ_BYTES) {
+      return sent;
+    }
+    long startNanos = nanoClock.getAsLong();
+    return sent.whenComplete(
+        (ignored, failure) ->
+            reservation.setSlow(nanoClock.getAsLong() - startNanos > SLOW_RESPONSE_TIME.toNanos()));
   }
 }

@@ -63,7 +63,7 @@ public final class ReadService {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
-    this.admission = new ReadAdmission(counters, readBufferBytes);
+    this.admission = new ReadAdmission(platform::getNanoTime, counters, readBufferBytes);
     this.indexExecutor = platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT);
     this.rangeReader = new RangeReader(store, indexExecutor);
     this.progress = new ReadProgress(platform);
@@ -201,11 +201,33 @@ public final class ReadService {
             });
   }
 
+  /** While memory is short, it returns few blocks inline, so that a small read does not wait. */
   private CompletableFuture<Void> locateInMemory(
-      Call<LocateRequest, LocateResponse> call, LocateQuery query, ReadControl control) {
+      Call<LocateRequest, LocateResponse> call, LocateQuery fullQuery, ReadControl control) {
+    long applicationId = fullQuery.shuffle().applicationId();
+    int requestBytes = call.getRequest().getSerializedSize();
+    int inlineBytes =
+        admission.hasRoom(
+                applicationId,
+                (long) fullQuery.maxInlineBytes() + MAX_INDEX_PAGE_BYTES + requestBytes)
+            ? fullQuery.maxInlineBytes()
+            : Math.min(fullQuery.maxInlineBytes(), ReadAdmission.SMALL_READ_BYTES);
+    LocateQuery query =
+        new LocateQuery(
+            fullQuery.shuffle(),
+            fullQuery.partitionRanges(),
+            fullQuery.attempts(),
+            inlineBytes,
+            fullQuery.cursor());
     return admission.runAndRespond(
         call,
-        newDemand(call, query.shuffle(), query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES, 0, 0),
+        new Demand(
+            applicationId,
+            inlineBytes + MAX_INDEX_PAGE_BYTES,
+            inlineBytes,
+            0,
+            requestBytes,
+            () -> !call.isCancelled()),
         () ->
             summarize(call, query, control)
                 .thenApply(
@@ -285,6 +307,7 @@ public final class ReadService {
             shuffle.applicationId(),
             maxResponseBytes,
             maxResponseBytes,
+            maxResponseBytes,
             call.getRequest().getSerializedSize(),
             () -> !call.isCancelled() && pendingRead.isAwaited());
     trackRead(call, pendingRead, () -> admission.runAndRespond(call, demand, read));
@@ -320,6 +343,7 @@ public final class ReadService {
       Call<?, ?> call, ShuffleKey shuffle, long memoryBytes, long diskBytes, int heapBytes) {
     return new Demand(
         shuffle.applicationId(),
+        memoryBytes,
         memoryBytes,
         diskBytes,
         heapBytes + call.getRequest().getSerializedSize(),

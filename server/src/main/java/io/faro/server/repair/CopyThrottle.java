@@ -9,6 +9,9 @@ import java.util.function.LongSupplier;
 
 /** Paces and counts the bytes that repair sends. Confined to the repair loop. */
 final class CopyThrottle {
+  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
+  private static final long MIN_MEASURED_BYTES = 4 << 20;
+
   private final Platform platform;
   private final EventLoop loop;
   private final LongSupplier bytesPerSecond;
@@ -25,6 +28,19 @@ final class CopyThrottle {
     this.bytesPerSecond = bytesPerSecond;
     this.copiedBytesCounter = copiedBytesCounter;
     this.nextStartNanos = platform.getNanoTime();
+  }
+
+  /**
+   * Peers have disks like this server's, so its bandwidth bounds what they can absorb. A process
+   * whose {@code flushedBytes} are too few for a measurement takes the bandwidth of a peer.
+   */
+  static long computeRate(
+      long maxBytesPerSecond, long ownBytesPerSecond, long flushedBytes, long peerBytesPerSecond) {
+    long diskBytesPerSecond =
+        Math.max(ownBytesPerSecond, flushedBytes < MIN_MEASURED_BYTES ? peerBytesPerSecond : 0);
+    return diskBytesPerSecond <= 0
+        ? maxBytesPerSecond
+        : Math.min(maxBytesPerSecond, Math.max(MIN_BYTES_PER_SECOND, diskBytesPerSecond / 2));
   }
 
   /** Completes on the loop when {@code byteCount} bytes may be sent. */

@@ -38,6 +38,8 @@ final class PeerClient implements AutoCloseable {
   private final ConnectionPool pool;
   private final Map<Member, Throwable> recentConnectFailures = new HashMap<>();
 
+  private long peerDiskBytesPerSecond;
+
   PeerClient(RpcClient client, EventLoop loop) {
     this.loop = loop;
     this.pool = new ConnectionPool(client, loop, Notification.Listener.NONE);
@@ -115,9 +117,15 @@ final class PeerClient implements AutoCloseable {
         .thenApplyAsync(
             reply -> {
               reply.payload().release();
+              peerDiskBytesPerSecond = reply.response().getDiskBytesPerSecond();
               return reply.response().getDeletedSliceIndexesCount() == 0;
             },
             loop);
+  }
+
+  /** Returns the disk bandwidth of the peer that took the last push; 0 if unknown. */
+  long getPeerDiskBytesPerSecond() {
+    return peerDiskBytesPerSecond;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.faro.core.runtime.Platform;
 import io.faro.server.repair.RepairQueue.Pass;
 import io.faro.storage.BlockStore;
 import io.faro.storage.PayloadSlice;
+import io.faro.storage.StorageStatistics;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
@@ -34,7 +35,6 @@ public final class RepairService implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
   private static final Duration DEAD_SERVER_RECHECK_INTERVAL = Duration.ofSeconds(20);
-  private static final long MIN_BYTES_PER_SECOND = 1 << 20;
 
   /** The rate limit and the size of one push. */
   public record Settings(long maxBytesPerSecond, int batchBytes) {}
@@ -282,11 +282,12 @@ public final class RepairService implements AutoCloseable {
     }
   }
 
-  /** Peers have disks like this server's, so its bandwidth bounds what they can absorb. */
   private long computeRate(long maxBytesPerSecond) {
-    long diskBytesPerSecond = store.getStatistics().diskBytesPerSecond();
-    return diskBytesPerSecond <= 0
-        ? maxBytesPerSecond
-        : Math.min(maxBytesPerSecond, Math.max(MIN_BYTES_PER_SECOND, diskBytesPerSecond / 2));
+    StorageStatistics statistics = store.getStatistics();
+    return CopyThrottle.computeRate(
+        maxBytesPerSecond,
+        statistics.diskBytesPerSecond(),
+        statistics.flushedBytes(),
+        context.peers().getPeerDiskBytesPerSecond());
   }
 }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.faro.core.Limits;
 import io.faro.server.push.PushAdmission.Kind;
 import io.faro.server.push.PushAdmission.Reservation;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * A buffer of 1,000 bytes, whose reserve is 100. An admitted push makes its bytes dirty at once.
@@ -182,6 +186,24 @@ class PushAdmissionTest {
 
     assertThat(abandoned).isCompletedExceptionally();
     assertThat(needed).isNotDone();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REDIRECT", "ORDINARY"})
+  void limitsTheSpaceThatOneApplicationHoldsWithoutUsingIt(Kind kind) {
+    List<CompletableFuture<Reservation>> unused = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      unused.add(admission.reserve(1, 50, kind, () -> true));
+      admission.serveWaiters();
+    }
+
+    assertThat(request(2, 200, Kind.ORDINARY)).isCompleted();
+    assertThat(unused).filteredOn(CompletableFuture::isDone).hasSize(5);
+    unused.get(0).join().release();
+    assertThat(unused).filteredOn(CompletableFuture::isDone).isEqualTo(unused.subList(0, 6));
+    admission.failAllWaiters(new RpcException(ErrorCode.ERROR_CODE_SPLIT, "draining"));
+    assertThat(unused).allMatch(CompletableFuture::isDone);
+    assertThat(admission.getWaiterCount()).isZero();
   }
 
   @Test

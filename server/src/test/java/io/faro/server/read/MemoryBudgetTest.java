@@ -55,6 +55,7 @@ class MemoryBudgetTest {
 
     // Sixteen times the difference of the sizes passes it, and then 50 grants must end.
     for (int index = 0; index < 16 * (50 - 1) + 50; index++) {
+      assertThat(large).isNotDone();
       assertThat(request(1000 + index)).isNotDone();
       releaseOldestGrant();
     }
@@ -72,6 +73,17 @@ class MemoryBudgetTest {
     whole.release();
 
     assertThat(small).isCompleted();
+  }
+
+  @Test
+  void slowApplicationsLeaveHalfOfTheMemoryToTheOthers() {
+    IntStream.range(0, 200).forEach(applicationId -> budget.setSlow(applicationId, true));
+    IntStream.range(0, 200).forEach(this::request);
+    assertThat(grants).hasSize(50);
+
+    assertThat(budget.reserve(500, 50L * MIB, 0, () -> true)).isCompleted();
+    releaseOldestGrant();
+    assertThat(grants).hasSize(50);
   }
 
   @Test
