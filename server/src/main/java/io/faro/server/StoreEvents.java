@@ -56,6 +56,17 @@ final class StoreEvents implements BlockStore.Listener {
   @Override
   public void onDataLost(String reason) {
     LOG.warn("Lost blocks, which the other copies will restore: {}", reason);
+    requestRepair();
+  }
+
+  @Override
+  public void onBlocksReturned(String reason) {
+    LOG.info("Checking the copies of blocks that are readable again: {}", reason);
+    requestRepair();
+  }
+
+  /** The coordinator raises this server's repair epoch whenever the count rises. */
+  private void requestRepair() {
     lossCount.incrementAndGet();
     loop.execute(() -> lossHandler.run());
   }

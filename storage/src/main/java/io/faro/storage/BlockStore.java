@@ -36,6 +36,11 @@ public interface BlockStore extends AutoCloseable {
 
     /** Stored blocks became unreadable. Reads omit them, and repair should restore them. */
     void onDataLost(String reason);
+
+    /** Blocks that reads have omitted are readable again, and repair has not checked them. */
+    default void onBlocksReturned(String reason) {
+      onDataLost(reason);
+    }
   }
 
   RecoveryResult getRecoveryResult();
@@ -66,6 +71,12 @@ public interface BlockStore extends AutoCloseable {
 
   /** Returns whether reads may be waiting for a hung disk that has not reached its timeout. */
   boolean hasSuspectedDisk();
+
+  /**
+   * Returns whether a missing, failed or hung disk may have blocks that locates omit. When they
+   * return, it stays true until {@link Listener#onBlocksReturned} has been called.
+   */
+  boolean mayHideBlocks();
 
   /** Reserves buffer and disk space for {@code byteCount} bytes of blocks, if both are free. */
   boolean tryReserve(long byteCount);
@@ -115,6 +126,9 @@ public interface BlockStore extends AutoCloseable {
    */
   void deleteShuffle(ShuffleKey shuffle, long belowAttemptId);
 
+  /** Returns the shuffle's deletion watermark, or 0 if it has none. */
+  long getDeletedBelowAttemptId(ShuffleKey shuffle);
+
   void deleteApplication(long applicationId);
 
   /** Returns each shuffle with blocks or a recent deletion, ordered by application and shuffle. */
@@ -160,7 +174,13 @@ public interface BlockStore extends AutoCloseable {
   /** Starts moving a disk's data to the other disks. Completes when the order is durable. */
   CompletableFuture<Void> drainDisk(Path directory);
 
-  /** Starts using a new directory, or one that is drained or missing. It persists over restarts. */
+  /** Gives up the uncached blocks of a missing, failed, hung or draining disk, and unlocks it. */
+  CompletableFuture<Void> discardDisk(Path directory);
+
+  /**
+   * Starts using the disk that is now at {@code directory}, which persists over restarts. An empty
+   * one replaces the disk that was there, whose blocks are given up.
+   */
   CompletableFuture<Void> addDisk(Path directory);
 
   StorageStatistics getStatistics();

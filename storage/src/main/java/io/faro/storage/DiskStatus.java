@@ -16,9 +16,9 @@ public record DiskStatus(
     HUNG,
     /** Its data is moving to the other disks. */
     DRAINING,
-    /** It holds no data and can be removed. */
+    /** It is not in use, and can be unmounted. */
     DRAINED,
-    /** The directory has lost its identity file, as when its file system is not mounted. */
+    /** The directory lacks the disk's identity, as when its file system is not mounted. */
     MISSING
   }
 }

@@ -12,6 +12,7 @@ import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.SegmentTable;
+import io.faro.storage.catalog.Shuffle;
 import io.faro.storage.context.StorageFutures;
 import io.faro.storage.context.StoreContext;
 import io.faro.storage.context.StoreLock;
@@ -21,6 +22,7 @@ import io.faro.storage.file.FileAccess;
 import io.faro.storage.handoff.BufferHandoff;
 import io.faro.storage.read.Reader;
 import io.faro.storage.read.StandbyLoader;
+import io.faro.storage.recovery.DiskChanges;
 import io.faro.storage.recovery.Recovery;
 import io.faro.storage.write.Appender;
 import io.faro.storage.write.BatchWriter;
@@ -50,6 +52,7 @@ public final class LocalBlockStore implements BlockStore {
   private final Reader reader;
   private final BufferHandoff handoff;
   private final Recovery recovery;
+  private final DiskChanges diskChanges;
   private final StandbyLoader standbyLoader;
   private EventLoop.@Nullable Timer timer;
   private volatile @Nullable RecoveryResult recoveryResult;
@@ -61,7 +64,7 @@ public final class LocalBlockStore implements BlockStore {
     lock = context.lock;
     buffer = new RunBuffer(context);
     SegmentTable segments = new SegmentTable(context);
-    disks = new DiskSet(context, files, segments);
+    disks = new DiskSet(context, files);
     BatchWriter writer = new BatchWriter(context, buffer, disks, segments);
     flusher = new Flusher(context, buffer, disks, writer);
     catalog = new Catalog(context, this::releaseRun);
@@ -71,6 +74,7 @@ public final class LocalBlockStore implements BlockStore {
     reader = new Reader(context, catalog, buffer, disks);
     handoff = new BufferHandoff(context, catalog, buffer);
     recovery = new Recovery(context, catalog, disks, segments, checkpointer, handoff);
+    diskChanges = new DiskChanges(context, catalog, disks, segments, flusher, checkpointer);
     standbyLoader = new StandbyLoader(context, catalog, buffer);
   }
 
@@ -161,6 +165,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public boolean mayHideBlocks() {
+    return lock.call(() -> disks.mayHideBlocks() || context.hasUnreportedReturn());
+  }
+
+  @Override
   public boolean tryReserve(long byteCount) {
     Limits.checkRange("byteCount", byteCount, 0, Long.MAX_VALUE);
     return lock.call(
@@ -211,6 +220,15 @@ public final class LocalBlockStore implements BlockStore {
   public void deleteShuffle(ShuffleKey shuffle, long belowAttemptId) {
     lock.run(() -> catalog.deleteShuffle(shuffle, belowAttemptId));
     context.reportSpaceFreed();
+  }
+
+  @Override
+  public long getDeletedBelowAttemptId(ShuffleKey key) {
+    return lock.call(
+        () -> {
+          Shuffle shuffle = catalog.findShuffle(key);
+          return shuffle == null ? 0 : shuffle.deletedBelowAttemptId;
+        });
   }
 
   @Override
@@ -282,11 +300,16 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public CompletableFuture<Void> discardDisk(Path directory) {
+    return callAsync(() -> diskChanges.discardDisk(directory.toAbsolutePath().normalize()));
+  }
+
+  @Override
   public CompletableFuture<Void> addDisk(Path directory) {
     if (!directory.isAbsolute()) {
       throw new IllegalArgumentException("directory " + directory + " is not an absolute path");
     }
-    return callAsync(() -> recovery.addDisk(directory.normalize()));
+    return callAsync(() -> diskChanges.addDisk(directory.normalize()));
   }
 
   @Override
@@ -343,6 +366,7 @@ public final class LocalBlockStore implements BlockStore {
     }
     disks.getDisks().forEach(Disk::tick);
     if (recoveryResult != null) {
+      diskChanges.tick();
       buffer.getCache().expirePriorities();
       standbyLoader.tick();
       flusher.tick();

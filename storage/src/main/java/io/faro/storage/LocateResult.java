@@ -9,7 +9,7 @@ import io.netty.buffer.ByteBuf;
  * @param inlineBlocks whole blocks; the caller releases the buffer
  * @param entries the page's other blocks, at most {@code Limits.MAX_FETCH_BLOCKS}
  * @param nextCursor 0 on the last page
- * @param incomplete a failed, hung or missing disk may hold blocks that this page omits
+ * @param incomplete a failed, hung, missing or unscanned disk may hold blocks that this page omits
  * @param uncached {@link ReadControl#memoryOnly} omitted a run that may have matching blocks
  */
 public record LocateResult(

@@ -8,6 +8,8 @@ import io.faro.storage.DiskStatus.State;
 import io.faro.storage.FaultyFileAccess.Fault;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -114,7 +116,7 @@ class DiskFailureTest extends StoreFixture {
   }
 
   @Test
-  void listingIsIncompleteUntilAMissingDiskIsDrained() {
+  void listingIsIncompleteUntilAMissingDiskIsDiscarded() {
     open();
     appendAttempts(SHUFFLE, 0, 100);
     stop(42);
@@ -122,7 +124,9 @@ class DiskFailureTest extends StoreFixture {
     open();
     assertThat(locate(SHUFFLE).incomplete()).isTrue();
 
-    store.drainDisk(firstDisk).join();
+    assertThatThrownBy(() -> store.drainDisk(firstDisk).join()).hasMessageContaining("--force");
+    assertThat(locate(SHUFFLE).incomplete()).isTrue();
+    store.discardDisk(firstDisk).join();
 
     assertThat(locate(SHUFFLE).incomplete()).isFalse();
   }
@@ -146,12 +150,23 @@ class DiskFailureTest extends StoreFixture {
     open();
     appendAttempts(SHUFFLE, 0, 100);
     restart();
-    erase(firstDisk);
-    erase(secondDisk);
+    for (Path directory : directories) {
+      for (Path segment : listSegments(directory)) {
+        Files.delete(segment);
+      }
+    }
 
     assertThat(readAll(SHUFFLE)).isEmpty();
     assertThat(locate(SHUFFLE).incomplete()).isFalse();
     assertThat(lossReports).isNotEmpty();
+  }
+
+  @Test
+  void verificationFailsForAnErasedDisk() throws IOException {
+    open();
+
+    erase(firstDisk);
+
     assertThatThrownBy(() -> store.verifyDisks().join()).hasMessageContaining("identity file");
   }
 }

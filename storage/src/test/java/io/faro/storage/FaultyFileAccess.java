@@ -7,13 +7,16 @@ import io.faro.storage.file.SharedMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Local files with faults that a test sets for each directory. */
@@ -24,6 +27,12 @@ final class FaultyFileAccess extends ForwardingFileAccess {
     WRITES_FAIL,
     ALL_FAILS,
     HUNG,
+    /** Only the reads of segments fail. */
+    SEGMENT_READS_FAIL,
+    /** Writes and the reads of segments fail, so a start can still identify the disk. */
+    DYING,
+    /** No file can be created, but any can be deleted. */
+    NO_INODES,
     /** Only the writes to segments block. */
     FLUSH_BLOCKED
   }
@@ -33,11 +42,15 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   final AtomicInteger spaceReadCount = new AtomicInteger();
   final AtomicInteger blockedCount = new AtomicInteger();
 
+  /** The directories that are reported as mount points. */
+  final Set<Path> mountPoints = ConcurrentHashMap.newKeySet();
+
   /** If positive, the size of each directory's file system, which its files then fill. */
   volatile long capacityBytes;
 
   volatile Runnable syncObserver = () -> {};
   volatile Runnable readObserver = () -> {};
+  volatile Consumer<Path> segmentReadObserver = directory -> {};
 
   /** If set, the buffer is in a file there. */
   volatile @Nullable Path bufferDirectory;
@@ -67,11 +80,22 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   public OpenFile open(Path path, Mode mode) throws IOException {
     Path directory = path.getParent();
     check(directory, mode == Mode.WRITE || mode == Mode.BULK_WRITE);
+    if (check(directory, false) == Fault.NO_INODES
+        && (mode == Mode.WRITE || mode == Mode.BULK_WRITE)
+        && !Files.exists(path)) {
+      throw new IOException("No space left on device");
+    }
     return new ForwardingFile(super.open(path, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
-        check(directory, false);
+        Fault fault = check(directory, false);
+        if (mode == Mode.BULK_READ && (fault == Fault.SEGMENT_READS_FAIL || fault == Fault.DYING)) {
+          throw new IOException("Input/output error");
+        }
         readObserver.run();
+        if (mode == Mode.BULK_READ) {
+          segmentReadObserver.accept(directory);
+        }
         readBytes.addAndGet(destination.remaining());
         super.read(destination, position);
       }
@@ -135,6 +159,11 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   }
 
   @Override
+  public Path findMountPoint(Path directory) throws IOException {
+    return mountPoints.contains(directory) ? directory : super.findMountPoint(directory);
+  }
+
+  @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     check(directory, false);
     return super.lockDirectory(directory);
@@ -152,7 +181,8 @@ final class FaultyFileAccess extends ForwardingFileAccess {
 
   private Fault check(Path directory, boolean writing) throws IOException {
     Fault fault = blockDuring(directory, Fault.HUNG);
-    if (fault == Fault.ALL_FAILS || (writing && fault == Fault.WRITES_FAIL)) {
+    if (fault == Fault.ALL_FAILS
+        || (writing && (fault == Fault.WRITES_FAIL || fault == Fault.DYING))) {
       throw new IOException("Input/output error");
     }
     return fault;

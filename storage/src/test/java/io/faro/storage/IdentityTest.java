@@ -231,11 +231,4 @@ class IdentityTest extends StoreFixture {
     stop(5);
     return blocks;
   }
-
-  /** Leaves an empty directory in place of {@code directory}, and returns where its files are. */
-  private Path unmount(Path directory) throws IOException {
-    Path unmounted = Files.move(directory, root.resolve(directory.getFileName() + "-unmounted"));
-    Files.createDirectory(directory);
-    return unmounted;
-  }
 }

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +37,7 @@ abstract class StoreFixture {
 
   final FaultyFileAccess files = new FaultyFileAccess();
   final List<String> lossReports = new CopyOnWriteArrayList<>();
+  final List<String> returnReports = new CopyOnWriteArrayList<>();
   @TempDir Path root;
   Path firstDisk;
   Path secondDisk;
@@ -90,6 +92,11 @@ abstract class StoreFixture {
           @Override
           public void onDataLost(String reason) {
             lossReports.add(reason);
+          }
+
+          @Override
+          public void onBlocksReturned(String reason) {
+            returnReports.add(reason);
           }
         };
     store = LocalBlockStore.open(settings, platform, files, allocator, listener).join();
@@ -211,6 +218,31 @@ abstract class StoreFixture {
       byteCount += listSegments(directory).stream().mapToLong(path -> path.toFile().length()).sum();
     }
     return byteCount;
+  }
+
+  /** Leaves an empty directory in place of {@code directory}, and returns where its files are. */
+  Path unmount(Path directory) throws IOException {
+    Path unmounted = Files.move(directory, root.resolve(directory.getFileName() + "-unmounted"));
+    Files.createDirectory(directory);
+    return unmounted;
+  }
+
+  /** Puts the directory {@code device} at the path {@code directory}. */
+  static void mount(Path device, Path directory) throws IOException {
+    erase(directory);
+    Files.move(device, directory, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** Returns the number of blocks that a peer's repair would count as copies. */
+  int countSafeCopies(ShuffleKey shuffle) {
+    LocateQuery query = new LocateQuery(shuffle, ALL_PARTITIONS, AttemptSet.ALL, 0, 0);
+    return store.locate(query, ReadControl.SAFE_COPIES).join().entries().size();
+  }
+
+  /** Waits until each attached disk has had {@code tickCount} maintenance ticks, on average. */
+  void waitForTicks(int tickCount) {
+    int endCount = files.spaceReadCount.get() + tickCount * directories.size();
+    waitUntil(() -> files.spaceReadCount.get() >= endCount);
   }
 
   static void erase(Path directory) throws IOException {

@@ -10,6 +10,8 @@ import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Tls;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
@@ -54,11 +56,30 @@ public final class AdminClient implements AutoCloseable {
       Address address, Method<Q, R> method, Q request) {
     RpcConnection connection =
         awaitResponse(rpcClient.connect(address, Notification.Listener.NONE));
-    try {
-      return awaitResponse(connection.call(method, request, timeout));
-    } finally {
+    return callAndClose(connection, method, request);
+  }
+
+  /** Calls {@code server} of the cluster {@code clusterId} once, and no other at its address. */
+  public <Q extends MessageLite, R extends MessageLite> R callServer(
+      String clusterId, ServerStatus server, Method<Q, R> method, Q request) {
+    RpcClient boundClient =
+        new RpcClient(
+            platform, network, () -> rpcClient.credential().get().bindToCluster(clusterId));
+    RpcConnection connection =
+        awaitResponse(
+            boundClient.connect(Address.parse(server.getAddress()), Notification.Listener.NONE));
+    if (connection.getServerId() != server.getServerId()) {
       connection.close();
+      throw new RpcException(
+          ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+          "%s answers as server id %d, but server '%s' has id %d"
+              .formatted(
+                  server.getAddress(),
+                  connection.getServerId(),
+                  server.getName(),
+                  server.getServerId()));
     }
+    return callAndClose(connection, method, request);
   }
 
   public ClusterStatus getStatus() {
@@ -74,6 +95,15 @@ public final class AdminClient implements AutoCloseable {
     coordinatorClient.close();
     network.close();
     platform.close();
+  }
+
+  private <Q extends MessageLite, R extends MessageLite> R callAndClose(
+      RpcConnection connection, Method<Q, R> method, Q request) {
+    try {
+      return awaitResponse(connection.call(method, request, timeout));
+    } finally {
+      connection.close();
+    }
   }
 
   private static <T> T awaitResponse(CompletableFuture<T> future) {

@@ -1,7 +1,7 @@
 package io.faro.cli.command;
 
+import io.faro.cli.admin.AdminClient;
 import io.faro.cli.output.StatusText;
-import io.faro.core.Address;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.DiskRequest;
 import io.faro.transport.proto.Empty;
@@ -13,6 +13,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code faro disk}. */
@@ -30,18 +31,16 @@ final class DiskCommand {
     @Mixin final Output output = new Output();
 
     /** Calls {@code method} on the server, and prints the state of its disks afterwards. */
-    void callServer(Method<DiskRequest, Empty> method) {
+    void callServer(Method<DiskRequest, Empty> method, DiskRequest.Builder request) {
+      AdminClient client = connection.getClient();
+      String clusterId = client.getStatus().getClusterId();
       ServerStatus status = connection.getServers(List.of(server)).get(0);
-      Address address = Address.parse(status.getAddress());
-      connection
-          .getClient()
-          .callNode(address, method, DiskRequest.newBuilder().setPath(path).build());
+      client.callServer(clusterId, status, method, request.setPath(path).build());
       ServerStatus updated =
           status.toBuilder()
               .setLoad(
-                  connection
-                      .getClient()
-                      .callNode(address, Methods.GET_LOAD, Empty.getDefaultInstance()))
+                  client.callServer(
+                      clusterId, status, Methods.GET_LOAD, Empty.getDefaultInstance()))
               .build();
       printDisks(List.of(updated), output);
     }
@@ -62,18 +61,24 @@ final class DiskCommand {
         "Stop writing to a data directory, and move its data to the server's other directories.",
         "Follow the progress with 'faro disk list', then remove it from the server's data-dirs."
       })
-  void drainDisk(@Mixin Target target) {
-    target.callServer(Methods.DRAIN_DISK);
+  void drainDisk(
+      @Mixin Target target,
+      @Option(
+              names = "--force",
+              description = "Give up the blocks that a missing, failed or hung disk still has.")
+          boolean force) {
+    target.callServer(Methods.DRAIN_DISK, DiskRequest.newBuilder() /*FORCE*/);
   }
 
   @Command(
       name = "add",
       description = {
-        "Start using an empty or drained data directory, without a restart.",
+        "Start using a new, drained or remounted data directory, without a restart.",
+        "An empty directory replaces the disk that was there, whose blocks are given up.",
         "The server remembers it. Also add it to data-dirs, so that the file stays accurate."
       })
   void addDisk(@Mixin Target target) {
-    target.callServer(Methods.ADD_DISK);
+    target.callServer(Methods.ADD_DISK, DiskRequest.newBuilder());
   }
 
   private static void printDisks(List<ServerStatus> servers, Output output) {

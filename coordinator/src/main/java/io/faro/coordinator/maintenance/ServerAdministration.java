@@ -14,6 +14,7 @@ import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerStatus;
+import java.util.List;
 
 /** The commands that list, decommission and remove servers. */
 public final class ServerAdministration {
@@ -102,7 +103,16 @@ public final class ServerAdministration {
         && heartbeat.getKnownMapVersion()
             >= Math.max(
                 server.getDecommissionMapVersion(), state.getCluster().getRepairMapVersion())
-        && heartbeat.getUnderReplicatedBytes() == 0;
+        && heartbeat.getUnderReplicatedBytes() == 0
+        && listMissingDisks(server).isEmpty();
+  }
+
+  /** Servers before 0.2.1 do not count what such a disk may hold as under-replicated. */
+  private List<String> listMissingDisks(ServerRecord server) {
+    return membership.getActivity(server).getHeartbeat().getLoad().getDisksList().stream()
+        .filter(disk -> disk.getState().equals("missing"))
+        .map(disk -> Checks.sanitize(disk.getPath()))
+        .toList();
   }
 
   private void checkBlocksCanMove(ServerRecord server) {
@@ -110,6 +120,12 @@ public final class ServerAdministration {
     if (server.getDead()) {
       throw Checks.newPreconditionFailure(
           "server '" + name + "' is dead and cannot copy blocks; remove it instead");
+    }
+    List<String> missingDisks = listMissingDisks(server);
+    if (!missingDisks.isEmpty()) {
+      throw Checks.newPreconditionFailure(
+          "server '%s' cannot copy the blocks of its missing disks %s; mount them and run 'faro disk add', or give them up with 'faro disk drain --force'"
+              .formatted(name, missingDisks));
     }
     if (state.getServers().stream()
         .noneMatch(

@@ -132,6 +132,12 @@ public final class RunBuffer {
     cache.add(run);
   }
 
+  /** Turns a cached run into a dirty one. */
+  public void markDirty(Run run, RunMemory memory) {
+    cache.remove(run);
+    setDirtyBytes(run, memory, memory.bytes.getAllocatedBytes());
+  }
+
   /** Returns whether {@code byteCount} more bytes fit without an eviction. */
   public boolean hasFreeBytes(long byteCount) {
     return pool.getUsedBytes() + byteCount <= capacityBytes;

@@ -149,7 +149,7 @@ public final class RunCache {
     return cachedRuns.isEmpty() ? null : cachedRuns.first();
   }
 
-  private boolean remove(Run run) {
+  boolean remove(Run run) {
     boolean removed = cachedRuns.remove(run);
     if (removed) {
       countBytes(run, -getMemoryBytes(run));

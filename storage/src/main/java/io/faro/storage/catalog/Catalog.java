@@ -107,6 +107,17 @@ public final class Catalog {
     }
   }
 
+  /** Forgets {@code runs} without a watermark, so that repair or recovery can add them again. */
+  public void removeRuns(List<Run> runs) {
+    runs.forEach(this::deleteRun);
+    for (Group group : runs.stream().map(Run::getGroup).distinct().toList()) {
+      group.removeDeletedRuns();
+      if (group.getRuns().isEmpty()) {
+        group.shuffle.groups.remove(group.placement);
+      }
+    }
+  }
+
   public void clearSingleCopy(StoredGroup snapshot) {
     Group group = findGroup(snapshot);
     if (group != null && group.singleCopyVersion <= snapshot.version()) {

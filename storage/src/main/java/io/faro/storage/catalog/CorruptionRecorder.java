@@ -1,8 +1,9 @@
 package io.faro.storage.catalog;
 
+import io.faro.storage.catalog.Run.Damage;
 import io.faro.storage.context.StoreContext;
+import java.io.IOException;
 import java.util.BitSet;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +29,22 @@ public final class CorruptionRecorder {
 
   /** Does nothing if {@code run} has left {@code segment}, from which the read failed. */
   public static void markUnreadable(
-      StoreContext context, Run run, @Nullable Segment segment, String reason) {
-    if (segment != null && segment.getDisk().io.isClosed()) {
+      StoreContext context, Run run, @Nullable Segment segment, IOException failure) {
+    if (segment == null || segment.getDisk().io.isClosed()) {
       // A stop fails the reads in progress, which says nothing about their data.
       return;
     }
     context.lock.run(
         () -> {
-          if (!run.isUnreadable()
-              && !run.isDeleted()
-              && Objects.equals(run.getSegment(), segment)) {
-            run.setUnreadable(true);
-            context.reportDataLoss(run + " is unreadable: " + reason);
+          if (!segment.equals(run.getSegment()) || run.getDamage() == Damage.LOST) {
+            return;
           }
+          Damage damage = SegmentFiles.provesLoss(failure) ? Damage.LOST : Damage.READ_ERROR;
+          if (run.getDamage() != damage) {
+            segment.getDisk().requestRecheck();
+            context.reportDataLoss(run + " is unreadable: " + failure);
+          }
+          run.setDamage(damage);
         });
   }
 }

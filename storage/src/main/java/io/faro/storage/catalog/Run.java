@@ -1,5 +1,8 @@
 package io.faro.storage.catalog;
 
+import static java.util.Objects.requireNonNull;
+
+import io.faro.storage.disk.Disk;
 import io.faro.storage.format.RecordHeader;
 import io.faro.storage.format.RunDescriptor;
 import io.faro.storage.format.RunSummary;
@@ -15,6 +18,15 @@ import org.jspecify.annotations.Nullable;
  * without it once the run is indexed.
  */
 public final class Run {
+  /** What reads have shown about a run's record. It is forgotten when the run is written again. */
+  public enum Damage {
+    NONE,
+    /** A read failed with an I/O error, which may be transient. */
+    READ_ERROR,
+    /** Its index directory is corrupt, or its segment is deleted or truncated. */
+    LOST
+  }
+
   private static final BitSet NO_ENTRIES = new BitSet(0);
 
   private final long id;
@@ -29,8 +41,10 @@ public final class Run {
   private int indexInSegment;
   private boolean deleted;
 
-  /** Its index is corrupt or a read failed. It is omitted until its disk passes a probe. */
-  private boolean unreadable;
+  private Damage damage = Damage.NONE;
+
+  /** The disk's probe count when a read last failed. */
+  private int failureProbeCount;
 
   /** Replaced, never modified. */
   private volatile BitSet corruptEntries = NO_ENTRIES;
@@ -109,12 +123,30 @@ public final class Run {
     deleted = true;
   }
 
-  public boolean isUnreadable() {
-    return unreadable;
+  public Damage getDamage() {
+    return damage;
   }
 
-  public void setUnreadable(boolean unreadable) {
-    this.unreadable = unreadable;
+  /** Sets the damage of a run that is in a segment. */
+  public void setDamage(Damage newDamage) {
+    requireNonNull(segment)
+        .addDamagedRuns((newDamage == Damage.NONE ? 0 : 1) - (damage == Damage.NONE ? 0 : 1));
+    damage = newDamage;
+    failureProbeCount = segment.getDisk().getProbeCount();
+  }
+
+  /** Returns whether reads omit the run. */
+  public boolean isUnreadable() {
+    return isUnavailable() || (memory == null && damage == Damage.LOST);
+  }
+
+  /**
+   * Returns whether another server may rely on this copy. A cached run of a failed disk is
+   * readable, but the next restart or eviction may end that.
+   */
+  public boolean isSafeCopy() {
+    return segment == null
+        || (damage == Damage.NONE && !segment.getDisk().isFailed() && !segment.getDisk().isHung());
   }
 
   public BitSet getCorruptEntries() {
@@ -131,9 +163,14 @@ public final class Run {
 
   /** Returns whether the run is unreadable now, but may become readable when its disk recovers. */
   public boolean isUnavailable() {
-    return unreadable
-        && segment != null
-        && (segment.getDisk().isFailed() || segment.getDisk().isHung());
+    if (memory != null || segment == null || damage == Damage.LOST) {
+      return false;
+    }
+    Disk disk = segment.getDisk();
+    return disk.isOffline()
+        || (damage == Damage.READ_ERROR
+            && disk.isFailed()
+            && failureProbeCount == disk.getProbeCount());
   }
 
   public int getRecordBytes() {

@@ -35,6 +35,10 @@ public final class Segment {
 
   private long liveBytes;
   private long deadBytes;
+  private int damagedRunCount;
+
+  /** Recovery could not list the runs after {@link #length}. */
+  private boolean unscanned;
 
   /** The maintenance ticks for which the segment has been mostly dead. */
   private long mostlyDeadTickCount;
@@ -94,6 +98,24 @@ public final class Segment {
     deadBytes += byteCount;
   }
 
+  public boolean hasDamagedRun() {
+    return damagedRunCount > 0;
+  }
+
+  void addDamagedRuns(int runCount) {
+    damagedRunCount += runCount;
+    disk.damagedRunCount += runCount;
+  }
+
+  public boolean isUnscanned() {
+    return unscanned;
+  }
+
+  public void setUnscanned(boolean newUnscanned) {
+    disk.unscannedSegmentCount += (newUnscanned ? 1 : 0) - (unscanned ? 1 : 0);
+    unscanned = newUnscanned;
+  }
+
   public long getMostlyDeadTickCount() {
     return mostlyDeadTickCount;
   }
@@ -131,6 +153,7 @@ public final class Segment {
   }
 
   public void remove(Run run) {
+    run.setDamage(Run.Damage.NONE);
     int index = run.getIndexInSegment();
     Run last = runs.remove(runs.size() - 1);
     if (index < runs.size()) {

@@ -2,9 +2,12 @@ package io.faro.storage.catalog;
 
 import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
+import io.faro.storage.format.CorruptDataException;
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,21 +26,45 @@ public final class SegmentFiles implements Closeable {
 
   private final Map<Segment, OpenFile> files = new LinkedHashMap<>();
   private final boolean mayBlock;
+  private boolean readError;
 
   public SegmentFiles(boolean mayBlock) {
     this.mayBlock = mayBlock;
+  }
+
+  /**
+   * Returns whether {@code failure} of a read shows that its data is gone, not only unavailable.
+   */
+  public static boolean provesLoss(IOException failure) {
+    return failure instanceof CorruptDataException
+        || failure instanceof NoSuchFileException
+        || failure instanceof EOFException;
+  }
+
+  /** Returns whether a read has failed for data that may be intact. */
+  public boolean hasReadError() {
+    return readError;
   }
 
   public void read(Segment segment, long position, ByteBuffer destination) throws IOException {
     if (!mayBlock) {
       throw new WouldBlockException();
     }
+    try {
+      readFile(segment, position, destination);
+    } catch (IOException e) {
+      readError |= !provesLoss(e);
+      throw e;
+    }
+  }
+
+  private void readFile(Segment segment, long position, ByteBuffer destination) throws IOException {
     OpenFile file = files.get(segment);
     if (file == null) {
       if (files.size() == MAX_OPEN_FILES) {
         closeOldest();
       }
-      file = segment.getDisk().io.open(segment.getFile(), Mode.BULK_READ);
+      file = openSegment(segment);
       files.put(segment, file);
     }
     file.read(destination, position);
@@ -47,6 +74,15 @@ public final class SegmentFiles implements Closeable {
   public void close() throws IOException {
     while (!files.isEmpty()) {
       closeOldest();
+    }
+  }
+
+  private static OpenFile openSegment(Segment segment) throws IOException {
+    try {
+      return segment.getDisk().io.open(segment.getFile(), Mode.BULK_READ);
+    } catch (NoSuchFileException e) {
+      segment.getDisk().checkMounted();
+      throw e;
     }
   }
 

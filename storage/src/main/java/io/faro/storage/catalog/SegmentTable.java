@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The segments of each disk. Call it with the store lock held. */
-public final class SegmentTable implements Disk.Listener {
+public final class SegmentTable {
   private final StoreContext context;
   private final Map<Disk, Set<Segment>> segmentsByDisk = new HashMap<>();
 
@@ -33,8 +33,14 @@ public final class SegmentTable implements Disk.Listener {
   }
 
   public void remove(Segment segment) {
-    Objects.requireNonNull(segmentsByDisk.get(segment.getDisk())).remove(segment);
+    segmentsByDisk.getOrDefault(segment.getDisk(), new LinkedHashSet<>()).remove(segment);
     segment.getDisk().segmentCount--;
+  }
+
+  /** Forgets the segments of a disk that is detached. Their files stay. */
+  public void removeAll(Disk disk) {
+    appendableSegments.removeIf(segment -> segment.getDisk().equals(disk));
+    segmentsByDisk.remove(disk);
   }
 
   /** Returns a segment of {@code owner} on {@code disk} for one batch. */
@@ -58,29 +64,5 @@ public final class SegmentTable implements Disk.Listener {
   /** Keeps {@link #acquire} from returning {@code segment}. */
   public void seal(Segment segment) {
     appendableSegments.remove(segment);
-  }
-
-  @Override
-  public void onReadable(Disk disk) {
-    getSegments(disk)
-        .forEach(segment -> segment.getRuns().forEach(run -> run.setUnreadable(false)));
-    context.reportSpaceFreed();
-  }
-
-  /** The cached runs stay readable, and are moved to another disk unless they are evicted first. */
-  @Override
-  public void onHung(Disk disk) {
-    int runCount = 0;
-    for (Segment segment : getSegments(disk)) {
-      for (Run run : segment.getRuns()) {
-        if (run.getMemory() == null && !run.isUnreadable()) {
-          run.setUnreadable(true);
-          runCount++;
-        }
-      }
-    }
-    if (runCount > 0) {
-      context.reportDataLoss(runCount + " runs are in the hung data directory " + disk.directory);
-    }
   }
 }

@@ -4,6 +4,7 @@ import io.faro.core.runtime.Platform;
 import io.faro.storage.BlockStore;
 import io.faro.storage.StorageSettings;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +25,7 @@ public final class StoreContext {
   public final LongAdder restoredBytes = new LongAdder();
   public final LongAdder dataLossCount = new LongAdder();
   private final BlockStore.Listener listener;
+  private final AtomicInteger pendingReturnCount = new AtomicInteger();
 
   public StoreContext(
       StorageSettings settings,
@@ -47,5 +49,20 @@ public final class StoreContext {
           LOG.warn("Stored blocks are unreadable: {}", reason);
           listener.onDataLost(reason);
         });
+  }
+
+  /** Reports that blocks which locates have omitted are readable again. */
+  public void reportBlocksReturned(String reason) {
+    pendingReturnCount.incrementAndGet();
+    lock.defer(
+        () -> {
+          listener.onBlocksReturned(reason);
+          pendingReturnCount.decrementAndGet();
+        });
+  }
+
+  /** Returns whether the listener has yet to get a {@link #reportBlocksReturned}. */
+  public boolean hasUnreportedReturn() {
+    return pendingReturnCount.get() > 0;
   }
 }

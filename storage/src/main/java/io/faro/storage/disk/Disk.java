@@ -1,7 +1,5 @@
 package io.faro.storage.disk;
 
-import static java.util.Objects.requireNonNull;
-
 import io.faro.storage.DiskStatus;
 import io.faro.storage.DiskStatus.State;
 import io.faro.storage.StorageSettings;
@@ -10,16 +8,16 @@ import io.faro.storage.file.FileAccess;
 import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
 import io.faro.storage.file.FileAccess.Space;
-import io.faro.storage.format.FileNames;
 import io.faro.storage.format.IdentityFile;
+import io.faro.storage.format.IdentityFile.DrainState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +31,7 @@ public final class Disk {
   /** Half of the reserve then holds the live runs of any segment, with its last batch. */
   private static final int SEGMENTS_PER_RESERVE = 4;
 
-  private static final int TICKS_PER_PROBE = 20;
+  public static final int TICKS_PER_PROBE = 20;
 
   /** A read is stalled after this many maintenance intervals, which is 2 s by default. */
   private static final int READ_STALL_TICKS = 4;
@@ -44,15 +42,6 @@ public final class Disk {
   /** A disk is suspected of a hang after this part of its timeout, which is 4 s by default. */
   private static final int SUSPICION_TIMEOUT_DIVISOR = 5;
 
-  /** Changes of a disk's health. Methods are called with the store lock held. */
-  public interface Listener {
-    /** A failed or hung disk works again. */
-    void onReadable(Disk disk);
-
-    /** Called at each maintenance tick while the disk is hung. */
-    void onHung(Disk disk);
-  }
-
   public final Path directory;
   public final DiskIo io;
   public final BandwidthMeter bandwidth;
@@ -62,7 +51,7 @@ public final class Disk {
 
   public long id;
   public boolean added;
-  public boolean draining;
+  public DrainState drainState = DrainState.NONE;
 
   /** The directory is locked and belongs to this server. */
   boolean identified;
@@ -70,8 +59,19 @@ public final class Disk {
   /** The directory is identified and recovered. */
   public boolean attached;
 
-  /** The identity file that the directory is known to have, together with its owner file. */
-  volatile @Nullable IdentityFile storedIdentity;
+  /** The next start would find this disk and recover it, as it must before any block is written. */
+  boolean listed;
+
+  /** The mount point at which the disk was last found, or empty if that is unknown. */
+  String recordedMountPoint = "";
+
+  final DirectoryIdentity identity;
+
+  /** The segments whose runs recovery could not list. */
+  public int unscannedSegmentCount;
+
+  /** The runs that have failed a read. */
+  public int damagedRunCount;
 
   public long storedBytes;
   public int segmentCount;
@@ -80,21 +80,26 @@ public final class Disk {
 
   private final StoreContext context;
   private final FileAccess files;
-  private final Listener listener;
-  private volatile @Nullable IdentityFile expectedIdentity;
   private volatile Path mountPoint;
   private volatile boolean failed;
-  private volatile @Nullable Closeable directoryLock;
+
+  /** The path leads to another disk or to none. The disk is then failed too. */
+  private volatile boolean unmounted;
+
+  private final AtomicReference<@Nullable Closeable> directoryLock = new AtomicReference<>();
   private boolean hung;
   private boolean stalled;
   private boolean suspected;
   private Space space = new Space(0, 0);
   private boolean checking;
   private int ticksSinceFailure;
+  private int probeCount;
 
-  Disk(StoreContext context, FileAccess files, Path directory, Listener listener) {
+  /** Whether repair may have overlooked blocks during the current failure. */
+  private boolean recheckDue;
+
+  Disk(StoreContext context, FileAccess files, Path directory) {
     this.context = context;
-    this.listener = listener;
     this.files = files;
     this.directory = directory;
     this.mountPoint = directory;
@@ -102,6 +107,7 @@ public final class Disk {
     long runBytes = context.settings.runBytes();
     this.bandwidth = new BandwidthMeter(4 * runBytes, Math.min(256 << 10, runBytes / 2));
     this.io = new DiskIo(context.platform, files, directory, this::handleFailure);
+    this.identity = new DirectoryIdentity(io, directory);
   }
 
   /** Needs no lock. */
@@ -117,6 +123,55 @@ public final class Disk {
     return hung;
   }
 
+  /** Returns whether the path leads to the file system below the disk's last mount point. */
+  boolean isBelowRecordedMount() {
+    Path recorded = Path.of(recordedMountPoint);
+    return !recorded.equals(mountPoint) && recorded.startsWith(mountPoint);
+  }
+
+  public boolean isUnmounted() {
+    return unmounted;
+  }
+
+  /** Returns whether no file of the disk can be accessed now. */
+  public boolean isOffline() {
+    return hung || unmounted;
+  }
+
+  public boolean isDraining() {
+    return drainState != DrainState.NONE;
+  }
+
+  /** Returns whether the disk may have runs that the catalog lacks. */
+  boolean mayHaveUnknownRuns() {
+    return attached ? unscannedSegmentCount > 0 : id != 0 && drainState.mayHaveBlocks();
+  }
+
+  /** Returns whether the disk may have blocks that a locate omits. */
+  boolean mayHideBlocks() {
+    return mayHaveUnknownRuns()
+        || (isOffline() && storedBytes > 0)
+        || (failed && damagedRunCount > 0);
+  }
+
+  /** Returns whether the disk has no block. A failed disk may be unable to delete its segments. */
+  boolean isEmpty() {
+    return storedBytes == 0
+        && activeWrites.isEmpty()
+        && unscannedSegmentCount == 0
+        && (failed || segmentCount == 0);
+  }
+
+  /** Returns the number of finished probes. What has failed is tried again after each. */
+  public int getProbeCount() {
+    return probeCount;
+  }
+
+  /** Makes the end of the current failure start a repair, which has not seen all blocks. */
+  public void requestRecheck() {
+    recheckDue = true;
+  }
+
   /** Returns whether reads still wait for the disk, although it may be hung. */
   boolean isSuspected() {
     return suspected && !hung;
@@ -127,7 +182,7 @@ public final class Disk {
   }
 
   public boolean isWritable() {
-    return attached && !failed && !hung && !draining && isBound();
+    return attached && !failed && !hung && !isDraining() && listed && identity.isBound();
   }
 
   /**
@@ -181,51 +236,72 @@ public final class Disk {
     context.lock.defer(io.detectReadStall(READ_STALL_TICKS));
     if (timedOut && !hung) {
       String reason = "has not completed an operation within " + settings.diskTimeout();
-      LOG.warn("Data directory {} {}", directory, reason);
+      reportFailure(reason);
       context.lock.defer(io.reject(reason));
     } else if (hung && !timedOut) {
-      LOG.info("Data directory {} responds again", directory);
       io.accept();
-      listener.onReadable(this);
+      reportRecovery("responds again", /* recheck= */ true);
     }
     hung = timedOut;
-    if (hung) {
-      listener.onHung(this);
-    }
-    boolean probeDue = (failed || !isBound()) && ++ticksSinceFailure % TICKS_PER_PROBE == 0;
+    boolean probeDue =
+        (failed || !identity.isCurrent()) && ++ticksSinceFailure % TICKS_PER_PROBE == 0;
     if (attached && !hung && !checking && (probeDue || !failed)) {
       checking = true;
-      (probeDue
-              ? probe().thenRun(() -> context.lock.run(this::markHealthy))
-              : io.submitMaintenanceTask(this::refreshSpace))
+      (probeDue ? tryRevive() : io.submitMaintenanceTask(this::refreshSpace))
           .whenComplete((ignored, failure) -> context.lock.run(() -> checking = false));
     }
   }
 
-  /** As {@link #probeWrites}, after checking the identity file or writing one that is due. */
+  /** Probes the disk, and ends its failure if it passes. */
+  public CompletableFuture<Void> tryRevive() {
+    return probe().whenComplete((ignored, failure) -> context.lock.run(() -> finishProbe(failure)));
+  }
+
+  /** As {@link #probeWrites}, after checking the identity file and writing one that is due. */
   public CompletableFuture<Void> probe() {
-    return io.submitMaintenanceTask(isBound() ? this::checkMounted : this::storeIdentity)
+    return io.submitMaintenanceTask(
+            () -> {
+              checkMounted();
+              if (unmounted) {
+                reopenDirectory();
+              }
+              if (!identity.isCurrent()) {
+                identity.store();
+              }
+            })
         .thenCompose(ignored -> probeWrites());
   }
 
   /**
-   * Fails the disk if its identity file is gone, because writes then reach the file system below
-   * its mount point. Blocks; call it with no lock held.
+   * Fails and unlocks the disk if its path no longer leads to it, but to the file system below its
+   * mount point or to another disk. Blocks; call it with no lock held.
    */
   public void checkMounted() throws IOException {
-    try {
-      io.open(directory.resolve(FileNames.IDENTITY), Mode.READ).close();
-    } catch (NoSuchFileException e) {
-      IOException failure = new IOException("the identity file is missing", e);
-      handleFailure(failure, false);
-      throw failure;
+    if (identity.hasSameDiskId()
+        && (!identity.isUnformatted() || files.findMountPoint(directory).equals(mountPoint))) {
+      return;
     }
+    IOException failure =
+        new IOException("the identity file is missing or is another disk's; mount the disk");
+    unlockDirectory();
+    context.lock.run(
+        () -> {
+          unmounted = true;
+          markFailed(failure);
+        });
+    throw failure;
   }
 
-  /** Stores {@code identity}. If that fails, each later probe tries again. */
-  CompletableFuture<Void> writeIdentity(IdentityFile identity) {
-    expectedIdentity = identity;
-    return io.submitMaintenanceTask(this::storeIdentity);
+  /** Stores {@code file}. If that fails, each later probe tries again. */
+  CompletableFuture<Void> writeIdentity(IdentityFile file) {
+    identity.setExpected(file);
+    return io.submitMaintenanceTask(
+        () -> {
+          if (!identity.isCurrent()) {
+            checkMounted();
+            identity.store();
+          }
+        });
   }
 
   /** Writes, syncs, reads and deletes a file. Needs no lock. */
@@ -250,9 +326,9 @@ public final class Disk {
   /** Blocks; call it with no lock held. It also replaces a lock from before a mount. */
   void lockDirectory() throws IOException {
     unlockDirectory();
-    storedIdentity = null;
     failed = false;
-    directoryLock = io.lockDirectory();
+    unmounted = false;
+    acquireLock();
     mountPoint = files.findMountPoint(directory);
     refreshSpace();
   }
@@ -263,46 +339,42 @@ public final class Disk {
     context.lock.defer(this::unlockDirectory);
   }
 
-  /** Returns whether the directory names this disk and its owner, as it must before any block. */
-  private boolean isBound() {
-    IdentityFile stored = storedIdentity;
-    IdentityFile expected = expectedIdentity;
-    return stored != null
-        && expected != null
-        && stored.diskId() == expected.diskId()
-        && stored.getOwner().equals(expected.getOwner());
-  }
-
-  private void storeIdentity() throws IOException {
-    IdentityFile identity = requireNonNull(expectedIdentity);
-    if (identity.equals(storedIdentity)) {
-      return;
-    }
-    if (identity.isAssigned()) {
-      io.open(directory.resolve(FileNames.formatOwnerName(identity.getOwner())), Mode.WRITE)
-          .close();
-    }
-    io.replaceFile(FileNames.IDENTITY, identity.encode());
-    storedIdentity = identity;
-  }
-
-  private void unlockDirectory() {
-    try (Closeable ignored = directoryLock) {
-      directoryLock = null;
+  /** Blocks; call it with no lock held. */
+  void unlockDirectory() {
+    try (Closeable ignored = directoryLock.getAndSet(null)) {
+      LOG.debug("Unlocking data directory {}", directory);
     } catch (IOException e) {
       LOG.warn("Cannot unlock data directory {}", directory, e);
     }
   }
 
+  private void acquireLock() throws IOException {
+    directoryLock.set(io.lockDirectory());
+    if (io.isClosed()) {
+      unlockDirectory();
+    }
+  }
+
+  /** Resumes reading a disk that is mounted again, even if it takes no writes. */
+  private void reopenDirectory() throws IOException {
+    unlockDirectory();
+    acquireLock();
+    context.lock.run(
+        () -> {
+          unmounted = false;
+          reportRecovery("is mounted again", /* recheck= */ true);
+        });
+  }
+
   private State getState(boolean storeFull) {
     if (!attached) {
-      return State.MISSING;
+      return drainState.mayHaveBlocks() ? State.MISSING : State.DRAINED;
     } else if (hung) {
       return State.HUNG;
-    } else if (draining) {
-      return storedBytes == 0 && activeWrites.isEmpty() && (failed || segmentCount == 0)
-          ? State.DRAINED
-          : State.DRAINING;
+    } else if (unmounted) {
+      return State.MISSING;
+    } else if (isDraining()) {
+      return State.DRAINING;
     } else if (failed) {
       return State.FAILED;
     }
@@ -320,10 +392,16 @@ public final class Disk {
         });
   }
 
-  private void markHealthy() {
-    LOG.info("Data directory {} passed its probe", directory);
-    failed = false;
-    listener.onReadable(this);
+  private void finishProbe(@Nullable Throwable failure) {
+    probeCount++;
+    if (failed && failure != null) {
+      recheckDue = true;
+    } else if (failed && !unmounted && unscannedSegmentCount == 0) {
+      failed = false;
+      // A known bad sector alone starts no repair, whose reads would fail the disk again.
+      reportRecovery("passed its probe", recheckDue);
+      recheckDue = false;
+    }
   }
 
   /** Runs on the thread whose operation failed, with no lock held. */
@@ -333,12 +411,18 @@ public final class Disk {
         () -> {
           if (full) {
             consumeSpace(space.freeBytes());
-          } else if (!failed) {
-            failed = true;
-            ticksSinceFailure = 0;
-            reportFailure("failed: " + failure);
+          } else {
+            markFailed(failure);
           }
         });
+  }
+
+  private void markFailed(IOException failure) {
+    if (!failed) {
+      failed = true;
+      ticksSinceFailure = 0;
+      reportFailure("failed: " + failure);
+    }
   }
 
   /** Java has no portable error code for a full file system. */
@@ -356,6 +440,14 @@ public final class Disk {
       context.reportDataLoss("data directory " + directory + " " + reason);
     } else {
       LOG.warn("Data directory {} {}", directory, reason);
+    }
+  }
+
+  private void reportRecovery(String event, boolean recheck) {
+    LOG.info("Data directory {} {}", directory, event);
+    context.reportSpaceFreed();
+    if (recheck && storedBytes > 0) {
+      context.reportBlocksReturned("data directory " + directory + " " + event);
     }
   }
 

@@ -140,6 +140,23 @@ public final class DiskIo {
     return calls.isEmpty() ? 0 : tick - oldestCallTick;
   }
 
+  /** Lets a hang of this disk fail the result of another disk's {@code task} that reads it. */
+  public void failOnHang(Task<?> task) {
+    StorageException failure;
+    synchronized (this) {
+      failure = rejection;
+      pendingTasks.add(task);
+    }
+    task.result.whenComplete(
+        (ignored, cause) -> {
+          removePending(task);
+          startIdleRead();
+        });
+    if (failure != null) {
+      task.result.completeExceptionally(failure);
+    }
+  }
+
   /** Lets {@link #detectReadStall} fail the result of {@code task} while it is pending. */
   public synchronized void failOnReadStall(Task<?> task) {
     if (pendingTasks.contains(task)) {
@@ -178,7 +195,7 @@ public final class DiskIo {
   }
 
   public synchronized void accept() {
-    rejection = null;
+    rejection = closed ? rejection : null;
   }
 
   /** As {@link #reject}, and also fails the next file operation of the work in progress. */

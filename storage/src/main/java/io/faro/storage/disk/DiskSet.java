@@ -10,14 +10,14 @@ import io.faro.storage.file.DirectoryLockedException;
 import io.faro.storage.file.FileAccess;
 import io.faro.storage.format.IdentityFile;
 import io.faro.storage.format.IdentityFile.DiskEntry;
+import io.faro.storage.format.IdentityFile.DrainState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -25,13 +25,11 @@ import org.jspecify.annotations.Nullable;
 public final class DiskSet {
   private final StoreContext context;
   private final FileAccess files;
-  private final Disk.Listener listener;
   private final List<Disk> disks = new ArrayList<>();
   private ServerIdentity identity = ServerIdentity.UNASSIGNED;
   private long generation;
 
-  public DiskSet(StoreContext context, FileAccess files, Disk.Listener listener) {
-    this.listener = listener;
+  public DiskSet(StoreContext context, FileAccess files) {
     this.context = context;
     this.files = files;
   }
@@ -44,9 +42,16 @@ public final class DiskSet {
     return identity;
   }
 
-  /** Returns whether a disk that was in use is absent, and was neither replaced nor drained. */
-  public boolean hasMissingDisk() {
-    return disks.stream().anyMatch(disk -> disk.id != 0 && !disk.attached && !disk.draining);
+  /**
+   * Returns whether the catalog may lack runs: a disk that was in use is absent, and was neither
+   * replaced nor drained, or a segment is not scanned.
+   */
+  public boolean mayHaveUnknownRuns() {
+    return disks.stream().anyMatch(Disk::mayHaveUnknownRuns);
+  }
+
+  public boolean mayHideBlocks() {
+    return disks.stream().anyMatch(Disk::mayHideBlocks);
   }
 
   public long getAdmissibleBytes() {
@@ -124,7 +129,7 @@ public final class DiskSet {
   }
 
   public Disk create(Path directory) {
-    Disk disk = new Disk(context, files, directory, listener);
+    Disk disk = new Disk(context, files, directory);
     disks.add(disk);
     return disk;
   }
@@ -132,6 +137,28 @@ public final class DiskSet {
   public void remove(Disk disk) {
     disks.remove(disk);
     disk.close();
+  }
+
+  /** Closes and unlocks {@code disk}, and returns the absent disk that now has its entry. */
+  public Disk detach(Disk disk) {
+    Disk absent = new Disk(context, files, disk.directory);
+    absent.id = disk.id;
+    absent.added = disk.added;
+    absent.recordedMountPoint = disk.recordedMountPoint;
+    absent.drainState = disk.drainState;
+    disks.set(disks.indexOf(disk), absent);
+    disk.close();
+    return absent;
+  }
+
+  /** Unlocks a disk that could not be attached, so that it can be unmounted. */
+  public void release(Disk disk) {
+    disk.identified = false;
+    if (disk.isHung()) {
+      detach(disk);
+    } else {
+      context.lock.defer(disk::unlockDirectory);
+    }
   }
 
   /**
@@ -149,22 +176,22 @@ public final class DiskSet {
     return disk.io.submit(disk.io.maintenance, () -> Inspection.read(disk, create)).result();
   }
 
-  /**
-   * Gives an inspected disk its id. Throws unless it is empty or this server's, or if it is a
-   * clone.
-   */
-  public void adopt(Inspection inspection) {
+  /** Throws unless an inspected disk is empty or this server's, or if it is a clone. */
+  public void checkAdoptable(Inspection inspection) {
     IdentityFile file = inspection.identity();
     Disk disk = inspection.disk();
     inspection.owners().forEach(owner -> checkIdentity(owner, disk.directory.toString()));
     if (file == null) {
+      if (!inspection.formatted() && disk.mayHaveUnknownRuns() && disk.isBelowRecordedMount()) {
+        throw new StorageException(
+            "data directory %s is empty, and %s is not mounted; mount its disk or the replacement, or first give up its blocks with 'faro disk drain --force'"
+                .formatted(disk.directory, disk.recordedMountPoint));
+      }
       if (inspection.hasSegments() && inspection.owners().isEmpty()) {
         throw new StorageException(
             "data directory %s has segments but no readable identity, so they may be another cluster's; restore its identity file, or erase it"
                 .formatted(disk.directory));
       }
-      disk.id = context.platform.getRandom().nextLong();
-      disk.identified = true;
       return;
     }
     for (Disk other : disks) {
@@ -177,9 +204,30 @@ public final class DiskSet {
                 + " are the same disk");
       }
     }
-    disk.id = file.diskId();
-    disk.identified = true;
-    generation = Math.max(generation, file.generation());
+  }
+
+  /**
+   * Lists a recovered disk in a running store. A new disk replaces the absent one of its path; a
+   * disk of this server does not, because the two may only have swapped their paths.
+   */
+  public void attach(Inspection inspection) {
+    Disk disk = inspection.disk();
+    DiskEntry previous = toEntry(disk);
+    adopt(inspection);
+    for (Disk other : List.copyOf(disks)) {
+      if (!other.equals(disk) && other.id == disk.id) {
+        other.id = 0;
+        if (!isConfigured(other)) {
+          remove(other);
+        }
+      }
+    }
+    disk.attached = true;
+    disk.added = !isConfigured(disk);
+    disk.drainState = DrainState.NONE;
+    if (inspection.identity() != null && previous.diskId() != 0 && previous.diskId() != disk.id) {
+      listAbsentDisk(previous);
+    }
   }
 
   public CompletableFuture<Void> assignIdentity(ServerIdentity assigned) {
@@ -190,30 +238,131 @@ public final class DiskSet {
     return writeIdentities();
   }
 
-  public CompletableFuture<Void> drain(Path directory) {
+  /** Returns the disk of an operator's request. */
+  public Disk get(Path directory) {
     Disk disk = find(directory);
     if (disk == null) {
       throw new IllegalArgumentException(directory + " is not a data directory of this server");
     }
+    return disk;
+  }
+
+  public CompletableFuture<Void> drain(Path directory) {
+    Disk disk = get(directory);
+    if (disk.attached ? disk.isUnmounted() && !disk.isEmpty() : disk.mayHaveUnknownRuns()) {
+      throw new StorageException(
+          "cannot drain %s: it is missing; mount it and run 'faro disk add', or give up its blocks with --force"
+              .formatted(directory));
+    }
     long otherBytes = getAdmissibleBytes() - disk.getAdmissibleBytes();
-    if (disk.attached && !disk.draining && otherBytes <= disk.storedBytes) {
+    if (disk.attached && !disk.isDraining() && otherBytes <= disk.storedBytes) {
       throw new StorageException(
           "cannot drain %s: it stores %d bytes, and the other disks have room for %d"
               .formatted(directory, disk.storedBytes, otherBytes));
     }
-    disk.draining = true;
+    if (disk.attached && !disk.isDraining()) {
+      disk.drainState = DrainState.DRAINING;
+    }
+    disk.listed = false;
     return writeIdentities();
+  }
+
+  /**
+   * Returns the disks whose drain has finished, and is recorded on another disk. Call it at each
+   * maintenance tick.
+   */
+  public List<Disk> advanceDrains() {
+    updateListed();
+    List<Disk> drained = new ArrayList<>();
+    for (Disk disk : disks) {
+      if (!disk.attached || !disk.isDraining() || !disk.isEmpty()) {
+        continue;
+      }
+      if (disk.drainState != DrainState.DRAINED) {
+        disk.drainState = DrainState.DRAINED;
+        var unused = writeIdentities();
+      } else if (disks.stream().anyMatch(other -> !other.equals(disk) && hasEntry(other, disk))) {
+        drained.add(disk);
+      }
+    }
+    return drained;
+  }
+
+  /** Throws unless the next start would find {@code disk}. */
+  public void checkListed(Disk disk) {
+    if (!disk.listed) {
+      throw new StorageException(
+          "%s takes no writes until it and a directory of data-dirs can store the list of disks: %s; free space there, or put it in data-dirs and restart the server"
+              .formatted(disk.directory, describe()));
+    }
   }
 
   /** Completes when each disk was tried. Fails if none has the new list. */
   public CompletableFuture<Void> writeIdentities() {
     List<Disk> attached = disks.stream().filter(disk -> disk.attached).toList();
     // An unchanged list keeps its generation, so that a restart writes nothing.
-    if (!attached.stream().allMatch(disk -> newIdentityFile(disk).equals(disk.storedIdentity))) {
+    if (!attached.stream()
+        .allMatch(disk -> newIdentityFile(disk).equals(disk.identity.getStored()))) {
       generation++;
     }
     return StorageFutures.requireAny(
-        attached.stream().map(disk -> disk.writeIdentity(newIdentityFile(disk))).toList());
+            attached.stream().map(disk -> disk.writeIdentity(newIdentityFile(disk))).toList())
+        .whenComplete((ignored, failure) -> context.lock.run(this::updateListed));
+  }
+
+  /** A start looks for added disks only in the lists of the configured ones. */
+  private void updateListed() {
+    for (Disk disk : disks) {
+      disk.listed =
+          disk.listed
+              || (!disk.isDraining()
+                  && newIdentityFile(disk).equals(disk.identity.getStored())
+                  && disks.stream()
+                      .anyMatch(other -> isConfigured(other) && hasEntry(other, disk)));
+    }
+  }
+
+  /** Returns whether the identity file of {@code holder} has the current entry of {@code disk}. */
+  private static boolean hasEntry(Disk holder, Disk disk) {
+    IdentityFile file = holder.identity.getStored();
+    return holder.attached && file != null && file.disks().contains(toEntry(disk));
+  }
+
+  private static DiskEntry toEntry(Disk disk) {
+    return new DiskEntry(
+        disk.id, disk.directory.toString(), disk.added, disk.drainState, disk.recordedMountPoint);
+  }
+
+  private boolean isConfigured(Disk disk) {
+    return context.settings.directories().contains(disk.directory);
+  }
+
+  /** Gives an inspected disk its id. */
+  private void adopt(Inspection inspection) {
+    checkAdoptable(inspection);
+    IdentityFile file = inspection.identity();
+    Disk disk = inspection.disk();
+    disk.id = file == null ? context.platform.getRandom().nextLong() : file.diskId();
+    disk.identified = true;
+    disk.recordedMountPoint = disk.getMountPoint().toString();
+    generation = Math.max(generation, file == null ? 0 : file.generation());
+  }
+
+  /** Keeps the entry of a disk that may have blocks, and whose path is taken or not in use. */
+  private void listAbsentDisk(DiskEntry entry) {
+    if (entry.drainState().mayHaveBlocks()) {
+      Path path = Path.of(entry.directory());
+      String suffix = ".absent-" + HexFormat.of().toHexDigits(entry.diskId());
+      assignEntry(create(find(path) == null ? path : Path.of(path + suffix)), entry);
+    }
+  }
+
+  private static void assignEntry(Disk disk, DiskEntry entry) {
+    disk.id = entry.diskId();
+    disk.drainState = entry.drainState();
+    if (!disk.identified) {
+      disk.recordedMountPoint = entry.mountPoint();
+    }
   }
 
   private IdentityFile newIdentityFile(Disk disk) {
@@ -222,10 +371,7 @@ public final class DiskSet {
   }
 
   private List<DiskEntry> listEntries() {
-    return disks.stream()
-        .filter(disk -> disk.id != 0)
-        .map(disk -> new DiskEntry(disk.id, disk.directory.toString(), disk.added, disk.draining))
-        .toList();
+    return disks.stream().filter(disk -> disk.id != 0).map(DiskSet::toEntry).toList();
   }
 
   private void checkIdentity(ServerIdentity other, String source) {
@@ -272,27 +418,9 @@ public final class DiskSet {
   private List<Disk> identifyDisks(List<Inspection> found, List<String> problems) {
     List<DiskEntry> entries = getLatestEntries(found);
     List<Inspection> inspections = ignoreStrayIdentities(found, entries);
-    Set<Long> foundIds = new HashSet<>();
-    for (Inspection inspection : inspections) {
-      if (inspection.identity() != null) {
-        adopt(inspection);
-
-        foundIds.add(inspection.disk().id);
-      }
-    }
-    for (Disk disk : disks) {
-      for (DiskEntry entry : entries) {
-        // A disk is known by its id wherever it is mounted, and by its path if it is absent.
-        if (disk.identified
-            ? entry.diskId() == disk.id
-            : !foundIds.contains(entry.diskId())
-                && entry.directory().equals(disk.directory.toString())) {
-          disk.id = entry.diskId();
-          disk.draining = entry.draining();
-        }
-      }
-      disk.added = !context.settings.directories().contains(disk.directory);
-    }
+    inspections.stream().filter(inspection -> inspection.identity() != null).forEach(this::adopt);
+    disks.forEach(disk -> disk.added = !isConfigured(disk));
+    List<DiskEntry> unassignedEntries = assignEntries(entries);
     for (Inspection inspection : inspections) {
       Disk disk = inspection.disk();
       if (disk.identified) {
@@ -303,7 +431,7 @@ public final class DiskSet {
       } else if (inspection.formatted()) {
         inspection.owners().forEach(owner -> checkIdentity(owner, disk.directory.toString()));
         disk.identified = true;
-      } else if (!disk.draining) {
+      } else if (disk.drainState.mayHaveBlocks()) {
         problems.add(
             "data directory %s has no identity file: mount its disk, or run 'faro disk add'"
                 .formatted(disk.directory));
@@ -315,10 +443,51 @@ public final class DiskSet {
       throw new StorageException(
           "a server without an identity needs all its data directories: " + problems);
     }
-    List.copyOf(disks).stream()
-        .filter(disk -> !disk.identified && disk.added && disk.draining)
-        .forEach(this::remove);
-    return disks.stream().filter(disk -> disk.identified).toList();
+    for (Disk disk : List.copyOf(disks)) {
+      if (disk.identified && disk.drainState == DrainState.DISCARDED) {
+        disk.drainState = DrainState.DRAINING;
+      } else if (disk.added && (disk.id == 0 || !disk.drainState.mayHaveBlocks())) {
+        remove(disk);
+      }
+    }
+    for (DiskEntry entry : unassignedEntries) {
+      listAbsentDisk(entry);
+      problems.add(
+          "the disk of %s is in no data directory: run 'faro disk add' on it, or give up its blocks with 'faro disk drain --force'"
+              .formatted(entry.directory()));
+    }
+    return disks.stream()
+        .filter(disk -> disk.identified && disk.drainState != DrainState.DRAINED)
+        .toList();
+  }
+
+  /**
+   * A disk is known by its id wherever it is mounted. An absent one gets its own path, or one that
+   * another disk has left. Returns the entries of disks that may have blocks and got no path.
+   */
+  private List<DiskEntry> assignEntries(List<DiskEntry> entries) {
+    List<DiskEntry> displaced = new ArrayList<>();
+    List<Disk> vacated = new ArrayList<>();
+    for (DiskEntry entry : entries) {
+      Disk disk = disks.stream().filter(found -> found.id == entry.diskId()).findAny().orElse(null);
+      Disk atPath = find(Path.of(entry.directory()));
+      boolean pathVacant = atPath != null && atPath.id == 0;
+      if (disk != null) {
+        assignEntry(disk, entry);
+        disk.listed = !disk.isDraining();
+        if (pathVacant) {
+          vacated.add(atPath);
+        }
+      } else if (atPath != null && pathVacant) {
+        assignEntry(atPath, entry);
+      } else if (entry.drainState().mayHaveBlocks()) {
+        displaced.add(entry);
+      }
+    }
+    while (!displaced.isEmpty() && !vacated.isEmpty()) {
+      assignEntry(vacated.remove(0), displaced.remove(0));
+    }
+    return displaced;
   }
 
   /** A start without the mounts leaves unassigned identity files below the mount points. */

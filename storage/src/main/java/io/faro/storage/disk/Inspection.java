@@ -1,11 +1,9 @@
 package io.faro.storage.disk;
 
 import io.faro.storage.ServerIdentity;
-import io.faro.storage.format.CorruptDataException;
 import io.faro.storage.format.FileNames;
 import io.faro.storage.format.IdentityFile;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a locked directory says about its owner.
  *
- * @param identity null if the identity file is absent or corrupt
+ * @param identity null if the identity file and its copy are absent or corrupt
  * @param owners the assigned identities that the identity file and the owner files name
  * @param formatted the directory has an identity file, even a corrupt one, or an owner file
  */
@@ -36,20 +34,18 @@ public record Inspection(
     }
     disk.lockDirectory();
     List<ServerIdentity> owners = new ArrayList<>();
-    boolean hasSegments = false;
-    for (String name : disk.io.list()) {
-      FileNames.parseOwner(name).ifPresent(owners::add);
-      hasSegments = hasSegments || FileNames.parseSegmentId(name).isPresent();
-    }
-    ByteBuffer content = disk.io.readFile(FileNames.IDENTITY);
-    IdentityFile identity = content == null ? null : tryDecode(content);
+    List<String> names = disk.io.list();
+    names.forEach(name -> FileNames.parseOwner(name).ifPresent(owners::add));
+    IdentityFile identity = disk.identity.load(names);
     if (identity != null && identity.isAssigned() && !owners.contains(identity.getOwner())) {
       owners.add(identity.getOwner());
-    } else if (identity != null) {
-      disk.storedIdentity = identity;
     }
     return new Inspection(
-        disk, identity, owners, content != null || !owners.isEmpty(), hasSegments);
+        disk,
+        identity,
+        owners,
+        identity != null || names.contains(FileNames.IDENTITY) || !owners.isEmpty(),
+        names.stream().anyMatch(name -> FileNames.parseSegmentId(name).isPresent()));
   }
 
   private static void checkExists(Disk disk) throws IOException {
@@ -57,14 +53,6 @@ public record Inspection(
       disk.io.list();
     } catch (NoSuchFileException e) {
       throw new IOException("it does not exist; mount its disk, or create it on a new disk", e);
-    }
-  }
-
-  private static @Nullable IdentityFile tryDecode(ByteBuffer content) {
-    try {
-      return IdentityFile.decode(content);
-    } catch (CorruptDataException e) {
-      return null;
     }
   }
 }

@@ -8,6 +8,9 @@ public final class DirectoryLockedException extends IOException {
   private static final long serialVersionUID = 1;
 
   public DirectoryLockedException(Path directory) {
-    super("data directory " + directory + " is locked by another server");
+    super(
+        "data directory "
+            + directory
+            + " is locked by another server, or is in use under another path");
   }
 }

@@ -10,6 +10,7 @@ import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -18,10 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -35,6 +38,12 @@ public final class LocalFileAccess implements FileAccess {
   private static final Path MOUNT_TABLE = Path.of("/proc/self/mounts");
   private static final String LOCK_FILE = "lock";
   private static final int BOUNCE_BUFFER_BYTES = 1 << 20;
+
+  /**
+   * The file keys of the directories that this process has locked. Their lock files must not be
+   * opened again under any path, because closing any descriptor of a file releases its POSIX lock.
+   */
+  private static final Set<Object> LOCKED_DIRECTORIES = ConcurrentHashMap.newKeySet();
 
   private final boolean directIo;
   private final @Nullable Path bufferDirectory;
@@ -72,6 +81,8 @@ public final class LocalFileAccess implements FileAccess {
   public List<String> list(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.map(file -> file.getFileName().toString()).sorted().toList();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     }
   }
 
@@ -122,20 +133,25 @@ public final class LocalFileAccess implements FileAccess {
   @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     createDirectory(directory);
-    Path lockFile = directory.resolve(LOCK_FILE);
-    // Before the lock is taken, because closing any descriptor of a file releases its POSIX lock.
-    if (directIo && supportsDirectIo(lockFile)) {
-      directIoDirectories.add(directory);
+    Object key =
+        Objects.requireNonNullElse(
+            Files.readAttributes(directory, BasicFileAttributes.class).fileKey(),
+            directory.toRealPath());
+    if (!LOCKED_DIRECTORIES.add(key)) {
+      throw new DirectoryLockedException(directory);
     }
-    FileChannel channel = openChannel(lockFile, true, false);
     try {
-      if (channel.tryLock() == null) {
-        throw new DirectoryLockedException(directory);
-      }
-      return channel;
-    } catch (IOException | OverlappingFileLockException e) {
-      channel.close();
-      throw e instanceof IOException failure ? failure : new DirectoryLockedException(directory);
+      FileChannel channel = openLockedFile(directory);
+      return () -> {
+        try {
+          channel.close();
+        } finally {
+          LOCKED_DIRECTORIES.remove(key);
+        }
+      };
+    } catch (IOException | RuntimeException e) {
+      LOCKED_DIRECTORIES.remove(key);
+      throw e;
     }
   }
 
@@ -147,6 +163,28 @@ public final class LocalFileAccess implements FileAccess {
     }
     LocalSharedMemory.checkDirectory(bufferDirectory, bufferBytes);
     return new LocalSharedMemory(bufferDirectory, dataDirectories);
+  }
+
+  /** On a read-only file system the lock is shared, which still excludes every writing process. */
+  private FileChannel openLockedFile(Path directory) throws IOException {
+    Path lockFile = directory.resolve(LOCK_FILE);
+    // The path may now lead to another file system.
+    fileStores.remove(directory);
+    directIoDirectories.remove(directory);
+    if (directIo && supportsDirectIo(lockFile)) {
+      directIoDirectories.add(directory);
+    }
+    boolean readOnly = Files.isRegularFile(lockFile) && Files.getFileStore(lockFile).isReadOnly();
+    FileChannel channel = openChannel(lockFile, !readOnly, false);
+    try {
+      if (channel.tryLock(0, Long.MAX_VALUE, readOnly) == null) {
+        throw new DirectoryLockedException(directory);
+      }
+      return channel;
+    } catch (IOException | OverlappingFileLockException e) {
+      channel.close();
+      throw e instanceof IOException failure ? failure : new DirectoryLockedException(directory);
+    }
   }
 
   private void createDirectory(Path directory) throws IOException {

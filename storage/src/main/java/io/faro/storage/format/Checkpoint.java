@@ -14,14 +14,17 @@ import java.util.Map;
  * @param sequence the same on each disk for one snapshot, and higher for a later one
  * @param stoppedIncarnation the incarnation whose planned stop wrote it, or 0
  * @param diskIds the disks whose checkpoints make up the snapshot
+ * @param damagedRuns the runs that have failed a read, on any disk, since theirs may take no writes
  */
 public record Checkpoint(
     long sequence,
     long stoppedIncarnation,
     List<Long> diskIds,
     List<Watermark> watermarks,
-    List<SegmentEntry> segments) {
-  public static final Checkpoint EMPTY = new Checkpoint(0, 0, List.of(), List.of(), List.of());
+    List<SegmentEntry> segments,
+    List<RunAddress> damagedRuns) {
+  public static final Checkpoint EMPTY =
+      new Checkpoint(0, 0, List.of(), List.of(), List.of(), List.of());
 
   static final int MAGIC = 0xFA20_434B;
 
@@ -33,11 +36,14 @@ public record Checkpoint(
   /** A segment. Any run before {@code length} that is not in {@code runs} is deleted. */
   public record SegmentEntry(long segmentId, long length, List<StoredRun> runs) {}
 
+  /** The position of a run's record. */
+  public record RunAddress(long segmentId, long offset) {}
+
   public ByteBuffer encode() {
     CheckpointEncoder encoder =
         new CheckpointEncoder(sequence, stoppedIncarnation, diskIds, watermarks, segments.size());
     segments.forEach(encoder::addSegment);
-    return encoder.finish();
+    return encoder.finish(damagedRuns);
   }
 
   public static Checkpoint decode(ByteBuffer encoded) throws CorruptDataException {
@@ -52,7 +58,10 @@ public record Checkpoint(
                 body.getLong(),
                 Formats.getList(body, ByteBuffer::getLong),
                 Formats.getList(body, Checkpoint::decodeWatermark),
-                Formats.getList(body, segment -> decodeSegment(segment, placements))));
+                Formats.getList(body, segment -> decodeSegment(segment, placements)),
+                body.hasRemaining()
+                    ? Formats.getList(body, run -> new RunAddress(run.getLong(), run.getLong()))
+                    : List.of()));
   }
 
   /**

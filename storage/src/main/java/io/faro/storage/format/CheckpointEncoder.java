@@ -1,5 +1,6 @@
 package io.faro.storage.format;
 
+import io.faro.storage.format.Checkpoint.RunAddress;
 import io.faro.storage.format.Checkpoint.SegmentEntry;
 import io.faro.storage.format.Checkpoint.Watermark;
 import java.nio.ByteBuffer;
@@ -41,7 +42,12 @@ public final class CheckpointEncoder {
     }
   }
 
-  public ByteBuffer finish() {
+  public ByteBuffer finish(List<RunAddress> damagedRuns) {
+    if (!damagedRuns.isEmpty()) {
+      ensureRemaining(Integer.BYTES + 2 * Long.BYTES * damagedRuns.size());
+      buffer.putInt(damagedRuns.size());
+      damagedRuns.forEach(run -> buffer.putLong(run.segmentId()).putLong(run.offset()));
+    }
     return Formats.seal(buffer, 0);
   }
 

@@ -14,6 +14,7 @@ import java.util.regex.Pattern;
 /** The names of the files in a data directory. */
 public final class FileNames {
   public static final String IDENTITY = "identity";
+  public static final String IDENTITY_COPY = "identity.copy";
   public static final String CHECKPOINT = "checkpoint";
 
   private static final Pattern SEGMENT = Pattern.compile("[0-9a-f]{16}\\.segment");

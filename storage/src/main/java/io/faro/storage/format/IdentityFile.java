@@ -15,8 +15,30 @@ public record IdentityFile(
   private static final int MAGIC = 0xFA20_4944;
   private static final int MAX_BYTES_PER_CHAR = 3;
 
-  /** A disk of the server. {@code added} is set if it was added while the server ran. */
-  public record DiskEntry(long diskId, String directory, boolean added, boolean draining) {}
+  /** How far a disk's drain is. The file has the ordinal; before 0.2.1, all but 0 mean the same. */
+  public enum DrainState {
+    NONE,
+    /** It takes no writes, and no block is expected of it. What it has when found is moved. */
+    DISCARDED,
+    /** It takes no writes, and may have the only copy of a block. */
+    DRAINING,
+    /** Every block has been moved. Any segment that remains is outdated. */
+    DRAINED;
+
+    /** Returns whether the absence of such a disk may hide blocks. */
+    public boolean mayHaveBlocks() {
+      return this == NONE || this == DRAINING;
+    }
+  }
+
+  /**
+   * A disk of the server.
+   *
+   * @param added it was added while the server ran
+   * @param mountPoint where it was last found; empty if the file is from before 0.2.1
+   */
+  public record DiskEntry(
+      long diskId, String directory, boolean added, DrainState drainState, String mountPoint) {}
 
   public ServerIdentity getOwner() {
     return new ServerIdentity(clusterId, serverId);
@@ -29,7 +51,7 @@ public record IdentityFile(
   public ByteBuffer encode() {
     int byteCount = 28 + MAX_BYTES_PER_CHAR * clusterId.length();
     for (DiskEntry disk : disks) {
-      byteCount += 14 + MAX_BYTES_PER_CHAR * disk.directory.length();
+      byteCount += 18 + MAX_BYTES_PER_CHAR * (disk.directory.length() + disk.mountPoint.length());
     }
     ByteBuffer buffer = Formats.allocate(MAGIC, byteCount);
     Formats.putString(buffer, clusterId);
@@ -37,7 +59,10 @@ public record IdentityFile(
     for (DiskEntry disk : disks) {
       Formats.putString(buffer.putLong(disk.diskId), disk.directory);
       Formats.putBoolean(buffer, disk.added);
-      Formats.putBoolean(buffer, disk.draining);
+      buffer.put((byte) disk.drainState.ordinal());
+    }
+    if (disks.stream().anyMatch(disk -> !disk.mountPoint.isEmpty())) {
+      disks.forEach(disk -> Formats.putString(buffer, disk.mountPoint));
     }
     return Formats.seal(buffer, 0);
   }
@@ -53,11 +78,36 @@ public record IdentityFile(
                 body.getInt(),
                 body.getLong(),
                 body.getLong(),
-                Formats.getList(body, IdentityFile::decodeDisk)));
+                decodeDisks(body)));
+  }
+
+  private static List<DiskEntry> decodeDisks(ByteBuffer buffer) {
+    List<DiskEntry> disks = Formats.getList(buffer, IdentityFile::decodeDisk);
+    if (buffer.hasRemaining()) {
+      disks.replaceAll(
+          disk ->
+              new DiskEntry(
+                  disk.diskId,
+                  disk.directory,
+                  disk.added,
+                  disk.drainState,
+                  Formats.getString(buffer)));
+    }
+    return disks;
   }
 
   private static DiskEntry decodeDisk(ByteBuffer buffer) {
     return new DiskEntry(
-        buffer.getLong(), Formats.getString(buffer), buffer.get() != 0, buffer.get() != 0);
+        buffer.getLong(),
+        Formats.getString(buffer),
+        buffer.get() != 0,
+        decodeDrainState(buffer),
+        "");
+  }
+
+  private static DrainState decodeDrainState(ByteBuffer buffer) {
+    DrainState[] states = DrainState.values();
+    int ordinal = Byte.toUnsignedInt(buffer.get());
+    return ordinal < states.length ? states[ordinal] : DrainState.DRAINING;
   }
 }

@@ -138,7 +138,7 @@ public final class BlockLoader {
       return blocks.retainedSlice(start, removeCorrupt(selection, output, start) - start);
     } catch (IOException e) {
       CorruptionRecorder.markUnreadable(
-          context, selection.source.run(), selection.source.segment(), e.toString());
+          context, selection.source.run(), selection.source.segment(), e);
       return Unpooled.EMPTY_BUFFER;
     } finally {
       blocks.release();
@@ -160,7 +160,7 @@ public final class BlockLoader {
                   : load(selection, files, verifyMemory, output, position);
         } catch (IOException e) {
           CorruptionRecorder.markUnreadable(
-              context, selection.source.run(), selection.source.segment(), e.toString());
+              context, selection.source.run(), selection.source.segment(), e);
         }
       }
       return blocks.writerIndex(position).retain();

@@ -80,6 +80,8 @@ final class ReadOperation {
     for (Run run : runs) {
       if (control.memoryOnly() && run.getMemory() == null) {
         skippedUncachedRun = true;
+      } else if (control.safeCopiesOnly() && !run.isSafeCopy()) {
+        skippedUnavailableRun = true;
       } else if (!run.isUnreadable()) {
         added.add(PinnedRun.pin(run, buffer));
       } else if (run.isUnavailable()) {
@@ -90,9 +92,9 @@ final class ReadOperation {
     return added;
   }
 
-  /** Returns whether a failed or hung disk has hidden a run. Call it with the store lock held. */
+  /** Returns whether a failed, hung or unmounted disk has hidden a run. */
   boolean hasSkippedUnavailableRun() {
-    return skippedUnavailableRun || pins.stream().anyMatch(pin -> pin.run().isUnavailable());
+    return skippedUnavailableRun;
   }
 
   boolean hasSkippedUncachedRun() {
@@ -182,7 +184,7 @@ final class ReadOperation {
       } catch (SegmentFiles.WouldBlockException e) {
         uncachedRuns.add(pin);
       } catch (IOException e) {
-        CorruptionRecorder.markUnreadable(context, pin.run(), pin.segment(), e.toString());
+        CorruptionRecorder.markUnreadable(context, pin.run(), pin.segment(), e);
       }
     }
     return new Search(selections, uncachedRuns);
@@ -238,7 +240,11 @@ final class ReadOperation {
                 throw new CancellationException("the read was cancelled");
               }
               try (SegmentFiles files = new SegmentFiles(true)) {
-                return step.work.apply(files);
+                R result = step.work.apply(files);
+                if (files.hasReadError()) {
+                  skippedUnavailableRun = true;
+                }
+                return result;
               }
             });
     if (control.failOnStall()) {

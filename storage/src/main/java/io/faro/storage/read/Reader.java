@@ -44,8 +44,8 @@ public final class Reader {
   private final RunPartCache cache;
   private final BlockLoader loader;
 
-  /** Pinned runs, with the deletion watermark at that time. */
-  private record Snapshot(List<PinnedRun> runs, long minAttemptId) {}
+  /** Pinned runs, with the deletion watermark and the completeness of the catalog at that time. */
+  private record Snapshot(List<PinnedRun> runs, long minAttemptId, boolean mayLackRuns) {}
 
   public Reader(StoreContext context, Catalog catalog, RunBuffer buffer, DiskSet disks) {
     this.context = context;
@@ -81,7 +81,12 @@ public final class Reader {
                     limit))
         .thenCompose(
             selections ->
-                buildPage(read, selections, query.maxInlineBytes(), nextRunId << CURSOR_ENTRY_BITS))
+                buildPage(
+                    read,
+                    snapshot,
+                    selections,
+                    query.maxInlineBytes(),
+                    nextRunId << CURSOR_ENTRY_BITS))
         .whenComplete((result, failure) -> read.unpin());
   }
 
@@ -104,9 +109,11 @@ public final class Reader {
     return context.lock.call(
         () -> {
           Shuffle shuffle = catalog.findShuffle(key);
+          boolean mayLackRuns = disks.mayHaveUnknownRuns();
           return shuffle == null
-              ? new Snapshot(List.of(), 0)
-              : new Snapshot(read.pin(chooser.apply(shuffle)), shuffle.deletedBelowAttemptId);
+              ? new Snapshot(List.of(), 0, mayLackRuns)
+              : new Snapshot(
+                  read.pin(chooser.apply(shuffle)), shuffle.deletedBelowAttemptId, mayLackRuns);
         });
   }
 
@@ -155,7 +162,11 @@ public final class Reader {
   }
 
   private CompletableFuture<LocateResult> buildPage(
-      ReadOperation read, List<Selection> selections, int maxInlineBytes, long cursorAfterRuns) {
+      ReadOperation read,
+      Snapshot snapshot,
+      List<Selection> selections,
+      int maxInlineBytes,
+      long cursorAfterRuns) {
     int selectedCount = selections.stream().mapToInt(Selection::size).sum();
     BlockIndex entries =
         new BlockIndex(maxInlineBytes > 0 ? 0 : Math.min(MAX_PAGE_ENTRIES, selectedCount));
@@ -188,11 +199,11 @@ public final class Reader {
         .thenApply(
             blocks ->
                 new LocateResult(
-                    blocks, entries, nextCursor, isIncomplete(read), read.hasSkippedUncachedRun()));
-  }
-
-  private boolean isIncomplete(ReadOperation read) {
-    return context.lock.call(() -> read.hasSkippedUnavailableRun() || disks.hasMissingDisk());
+                    blocks,
+                    entries,
+                    nextCursor,
+                    snapshot.mayLackRuns || read.hasSkippedUnavailableRun(),
+                    read.hasSkippedUncachedRun()));
   }
 
   private static List<Run> findRuns(Shuffle shuffle, Map<Long, int[]> requestsByRun) {

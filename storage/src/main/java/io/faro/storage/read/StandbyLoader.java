@@ -153,10 +153,8 @@ public final class StandbyLoader {
     return isStandby(run)
         && run.getMemory() == null
         && run.getSegment() != null
-        && !run.isUnreadable()
-        && run.getCorruptEntries().isEmpty()
-        && !run.getSegment().getDisk().isFailed()
-        && !run.getSegment().getDisk().isHung();
+        && run.isSafeCopy()
+        && run.getCorruptEntries().isEmpty();
   }
 
   /** A deleted run has expired. */

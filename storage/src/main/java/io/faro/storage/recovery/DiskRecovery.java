@@ -29,11 +29,14 @@ import io.faro.storage.read.RunPartCache;
 import io.faro.storage.read.Selection;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,15 +47,25 @@ final class DiskRecovery {
   private static final BlockFilter ALL_BLOCKS =
       new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
 
-  /** A run on this disk. */
-  record FoundRun(long runId, Segment segment, StoredRun stored, boolean checkpointed) {
-    FoundRun(Segment segment, StoredRun stored, boolean checkpointed) {
-      this(stored.descriptor().runId(), segment, stored, checkpointed);
+  /**
+   * A run on this disk.
+   *
+   * @param checkpointSequence that of the checkpoint that lists it, or 0 if a scan found it
+   * @param unverified it may be torn, and an I/O error prevented its verification or its sync
+   */
+  record FoundRun(
+      long runId, Segment segment, StoredRun stored, long checkpointSequence, boolean unverified) {
+    FoundRun(Segment segment, StoredRun stored, long checkpointSequence, boolean unverified) {
+      this(stored.descriptor().runId(), segment, stored, checkpointSequence, unverified);
     }
   }
 
   final Disk disk;
   final List<Segment> segments = new ArrayList<>();
+
+  /** The length of each segment whose runs are all listed. Any other keeps its own. */
+  final Map<Segment, Long> scannedLengths = new HashMap<>();
+
   final List<FoundRun> runs = new ArrayList<>();
   final List<String> problems = new ArrayList<>();
   Checkpoint checkpoint = Checkpoint.EMPTY;
@@ -69,10 +82,23 @@ final class DiskRecovery {
     this.disk = disk;
   }
 
-  static DiskRecovery read(StoreContext context, Disk disk) throws IOException {
+  static CompletableFuture<DiskRecovery> start(StoreContext context, Disk disk) {
+    return disk.io.submit(disk.io.maintenance, () -> read(context, disk)).result();
+  }
+
+  private static DiskRecovery read(StoreContext context, Disk disk) throws IOException {
     DiskRecovery recovery = new DiskRecovery(context, disk);
     recovery.readCheckpoint();
     recovery.readSegments();
+    return recovery;
+  }
+
+  /** Tries again to scan {@code segments} of an attached disk. */
+  static DiskRecovery rescan(StoreContext context, Disk disk, List<Segment> segments)
+      throws IOException {
+    DiskRecovery recovery = new DiskRecovery(context, disk);
+    segments.forEach(segment -> recovery.readSegment(segment, List.of()));
+    recovery.finishScan();
     return recovery;
   }
 
@@ -82,6 +108,7 @@ final class DiskRecovery {
    * replaced.
    */
   void revokeStop() throws IOException {
+    disk.checkMounted();
     try (OpenFile file = disk.io.open(disk.directory.resolve(FileNames.CHECKPOINT), Mode.WRITE)) {
       if (revokingHeader != null) {
         file.write(revokingHeader, 0);
@@ -112,7 +139,9 @@ final class DiskRecovery {
       OptionalLong id = FileNames.parseSegmentId(name);
       if (id.isPresent()) {
         SegmentEntry entry = entries.remove(id.getAsLong());
-        readSegment(entry != null ? entry : new SegmentEntry(id.getAsLong(), 0, List.of()));
+        Segment segment = new Segment(disk, id.getAsLong(), null);
+        segment.setLength(entry == null ? 0 : entry.length());
+        readSegment(segment, entry == null ? List.of() : entry.runs());
       }
     }
     // After a crash, an absent segment was usually deleted or compacted since the checkpoint.
@@ -121,32 +150,42 @@ final class DiskRecovery {
     if (absentCount > 0 && checkpoint.stoppedIncarnation() != 0) {
       problems.add(absentCount + " segments are missing from " + disk.directory);
     }
-    if (scanned) {
-      disk.io.syncDirectory();
+    finishScan();
+  }
+
+  private void finishScan() throws IOException {
+    // Otherwise an unmount during the scan would look like absent segments.
+    disk.checkMounted();
+    try {
+      if (scanned) {
+        disk.io.syncDirectory();
+      }
+    } catch (IOException e) {
+      // The disk is now failed, so its runs are read and moved, but count as no safe copy.
+      problems.add("cannot sync " + disk.directory + ": " + e.getMessage());
     }
   }
 
-  private void readSegment(SegmentEntry entry) {
-    Segment segment = new Segment(disk, entry.segmentId(), null);
+  private void readSegment(Segment segment, List<StoredRun> listedRuns) {
     segments.add(segment);
-    segment.setLength(entry.length());
     long size = Long.MAX_VALUE;
     try (OpenFile file = disk.io.open(segment.getFile(), Mode.BULK_READ)) {
       size = file.getSize();
-      if (size > entry.length()) {
+      if (size > segment.getLength()) {
         scanSegment(segment, file, size);
       }
-      segment.setLength(size - size % Long.BYTES);
+      scannedLengths.put(segment, size - size % Long.BYTES);
     } catch (IOException e) {
       problems.add("cannot scan " + segment.getFile() + ": " + e.getMessage());
       checkpointComplete = false;
-      // The reference keeps the file, and its unchanged length makes the next start scan it again.
-      segment.retain();
+      if (e instanceof NoSuchFileException) {
+        scannedLengths.put(segment, segment.getLength());
+      }
     }
     int truncatedCount = 0;
-    for (StoredRun run : entry.runs()) {
+    for (StoredRun run : listedRuns) {
       if (run.offset() <= size - run.descriptor().getRecordBytes()) {
-        runs.add(new FoundRun(segment, run, true));
+        runs.add(new FoundRun(segment, run, checkpoint.sequence(), false));
       } else {
         truncatedCount++;
       }
@@ -164,20 +203,31 @@ final class DiskRecovery {
     if (result.corrupt()) {
       problems.add(segment.getFile() + " has a corrupt record");
     }
-    result.runs().forEach(run -> runs.add(new FoundRun(segment, run, false)));
+    result.runs().forEach(run -> runs.add(new FoundRun(segment, run, 0, false)));
+    boolean synced = result.suspectRuns().isEmpty() || trySync(segment);
     for (StoredRun run : result.suspectRuns()) {
-      verifyRun(segment, run);
-    }
-    // After a process crash the tail may be only in the page cache, and it is trusted from now on.
-    if (!result.suspectRuns().isEmpty()) {
-      try (OpenFile writable = disk.io.open(segment.getFile(), Mode.WRITE)) {
-        writable.sync();
+      try {
+        verifyRun(segment, run, synced);
+      } catch (IOException e) {
+        problems.add("cannot verify a run of " + segment.getFile() + ": " + e.getMessage());
+        runs.add(new FoundRun(segment, run, 0, true));
       }
     }
   }
 
+  /** After a process crash the tail may be only in the page cache. */
+  private boolean trySync(Segment segment) {
+    try (OpenFile writable = disk.io.open(segment.getFile(), Mode.WRITE)) {
+      writable.sync();
+      return true;
+    } catch (IOException e) {
+      problems.add("cannot sync " + segment.getFile() + ": " + e.getMessage());
+      return false;
+    }
+  }
+
   /** Keeps a possibly torn run's intact blocks, so that repair sees exactly which are absent. */
-  private void verifyRun(Segment segment, StoredRun stored) throws IOException {
+  private void verifyRun(Segment segment, StoredRun stored, boolean synced) throws IOException {
     RunDescriptor descriptor = stored.descriptor();
     ShuffleKey key = new ShuffleKey(descriptor.applicationId(), descriptor.placement().shuffleId());
     Group group = new Group(new Shuffle(new ApplicationEntry(), key), descriptor.placement());
@@ -200,7 +250,7 @@ final class DiskRecovery {
     }
     if (run.getCorruptEntries().cardinality() < descriptor.summary().blockCount()) {
       StoredRun verified = new StoredRun(stored.offset(), descriptor, run.getCorruptEntries());
-      runs.add(new FoundRun(segment, verified, false));
+      runs.add(new FoundRun(segment, verified, 0, !synced));
     }
   }
 }

@@ -1,23 +1,15 @@
 package io.faro.storage.recovery;
 
-import io.faro.core.ShuffleKey;
 import io.faro.storage.RecoveryResult;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.StorageException;
 import io.faro.storage.catalog.Catalog;
-import io.faro.storage.catalog.Group;
-import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.SegmentTable;
-import io.faro.storage.catalog.Shuffle;
 import io.faro.storage.context.StorageFutures;
 import io.faro.storage.context.StoreContext;
-import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
-import io.faro.storage.format.Checkpoint.Watermark;
-import io.faro.storage.format.RunDescriptor;
 import io.faro.storage.handoff.BufferHandoff;
-import io.faro.storage.recovery.DiskRecovery.FoundRun;
 import io.faro.storage.write.Checkpointer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -30,8 +22,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Brings disks into a store, at startup or later. There is one path for planned restarts and
- * crashes: they differ only in how much was written after the checkpoint.
+ * Brings the disks into a store at startup. There is one path for planned restarts and crashes:
+ * they differ only in how much was written after the checkpoint.
  */
 public final class Recovery {
   private final StoreContext context;
@@ -40,7 +32,6 @@ public final class Recovery {
   private final SegmentTable segments;
   private final Checkpointer checkpointer;
   private final BufferHandoff handoff;
-  private boolean adding;
 
   public Recovery(
       StoreContext context,
@@ -66,53 +57,9 @@ public final class Recovery {
         .thenCompose(
             identified ->
                 StorageFutures.collectSuccesses(
-                    identified.stream().map(this::readDisk).toList(),
+                    identified.stream().map(disk -> DiskRecovery.start(context, disk)).toList(),
                     failure -> DiskSet.recordProblem(failure, problems)))
         .thenCompose(found -> context.lock.call(() -> finishStartup(found, problems, startNanos)));
-  }
-
-  /** Call it with the store lock held. */
-  public CompletableFuture<Void> addDisk(Path directory) {
-    Disk known = disks.find(directory);
-    if (known != null && known.attached) {
-      known.draining = false;
-      context.reportSpaceFreed();
-      return disks.writeIdentities();
-    }
-    if (adding) {
-      throw new StorageException("another disk is being added");
-    }
-    adding = true;
-    Disk disk = known != null ? known : disks.create(directory);
-    return disks
-        .inspect(disk, /* create= */ true)
-        .thenAccept(inspection -> context.lock.run(() -> disks.adopt(inspection)))
-        .thenCompose(ignored -> disk.probeWrites())
-        .thenCompose(ignored -> readDisk(disk))
-        .thenCompose(
-            found ->
-                context.lock.call(
-                    () -> {
-                      disk.added = !context.settings.directories().contains(directory);
-                      disk.draining = false;
-                      checkpointer.skipSequence(found.checkpoint.sequence());
-                      installRuns(List.of(found));
-                      context.reportSpaceFreed();
-                      return disks.writeIdentities();
-                    }))
-        .whenComplete(
-            (ignored, failure) ->
-                context.lock.run(
-                    () -> {
-                      adding = false;
-                      if (known == null && !disk.attached) {
-                        disks.remove(disk);
-                      }
-                    }));
-  }
-
-  private CompletableFuture<DiskRecovery> readDisk(Disk disk) {
-    return disk.io.submit(disk.io.maintenance, () -> DiskRecovery.read(context, disk)).result();
   }
 
   private CompletableFuture<RecoveryResult> finishStartup(
@@ -124,12 +71,18 @@ public final class Recovery {
       problems.addAll(recovery.problems);
       checkpointer.restore(recovery.checkpoint);
     }
-    long blockCount = installRuns(found);
+    found.forEach(recovery -> recovery.disk.attached = true);
+    long checkpointedIncarnation = getStoppedIncarnation(found);
+    RunInstaller.Result installed =
+        new RunInstaller(catalog, segments).installAtStart(found, checkpointedIncarnation != 0);
+    long blockCount = installed.blockCount();
     long storedBytes = catalog.getStoredBytes();
     ServerIdentity identity = disks.getIdentity();
     Map<Path, Path> mountPoints = new TreeMap<>();
     disks.getDisks().forEach(disk -> mountPoints.put(disk.directory, disk.getMountPoint()));
-    long stoppedIncarnation = getStoppedIncarnation(found);
+    List.copyOf(disks.getDisks()).stream().filter(disk -> !disk.attached).forEach(disks::release);
+    // Repair has not seen the runs that were hidden from the process that stopped.
+    long stoppedIncarnation = installed.hasUnlistedRun() ? 0 : checkpointedIncarnation;
     CompletableFuture<Boolean> restored = handoff.restore(stoppedIncarnation);
     // A store whose disks are all full or read-only still starts, and serves reads.
     return disks
@@ -194,73 +147,5 @@ public final class Recovery {
             .map(recovery -> recovery.disk.id)
             .toList();
     return completeDiskIds.containsAll(newest.diskIds()) ? newest.stoppedIncarnation() : 0;
-  }
-
-  /** Adds the found runs to the catalog, and returns their block count. */
-  private long installRuns(List<DiskRecovery> found) {
-    List<FoundRun> runs = new ArrayList<>();
-    for (DiskRecovery recovery : found) {
-      recovery.disk.attached = true;
-      recovery.segments.forEach(segments::add);
-      for (Watermark watermark : recovery.checkpoint.watermarks()) {
-        catalog.deleteShuffle(watermark.shuffle(), watermark.belowAttemptId());
-      }
-      runs.addAll(recovery.runs);
-    }
-
-    // An interrupted compaction leaves two copies of a run. The more trusted one is added first.
-    runs.sort(
-        Comparator.comparingLong(FoundRun::runId)
-            .thenComparing(run -> !run.stored().corruptEntries().isEmpty())
-            .thenComparing(run -> !run.checkpointed()));
-    if (!runs.isEmpty()) {
-      catalog.reserveRunId(runs.get(runs.size() - 1).runId());
-    }
-    long blockCount = 0;
-    for (FoundRun run : runs) {
-      blockCount += installRun(run) ? run.stored().descriptor().summary().blockCount() : 0;
-    }
-    for (DiskRecovery recovery : found) {
-      recovery.segments.forEach(
-          segment ->
-              segment.addDeadBytes(
-                  segment.getLength() - segment.getLiveBytes() - segment.getDeadBytes()));
-    }
-    return blockCount;
-  }
-
-  private boolean installRun(FoundRun found) {
-    RunDescriptor descriptor = found.stored().descriptor();
-    Shuffle shuffle =
-        catalog.getOrCreateShuffle(
-            new ShuffleKey(descriptor.applicationId(), descriptor.placement().shuffleId()));
-    if (descriptor.summary().maxAttemptId() < shuffle.deletedBelowAttemptId) {
-      return false;
-    }
-    Group group = catalog.getOrCreateGroup(shuffle, descriptor.placement());
-    catalog.markModified(group, descriptor.singleCopy());
-    Run existing = shuffle.findRun(descriptor.runId());
-    if (existing != null
-        && existing.getGroup().equals(group)
-        && isIntactCopy(existing, descriptor)) {
-      return false;
-    }
-    // Different runs share an id if a disk was absent while ids were allocated.
-    long runId = existing == null ? descriptor.runId() : catalog.allocateRunId();
-    Run run = catalog.addRun(runId, group, descriptor.summary());
-    run.setIndex(descriptor.indexBytes(), descriptor.directoryChecksum());
-    if (!found.stored().corruptEntries().isEmpty()) {
-      run.setCorruptEntries(found.stored().corruptEntries());
-    }
-    found.segment().add(run, found.stored().offset());
-    return true;
-  }
-
-  /** The directory's checksum covers those of its chunks, and thereby every block id. */
-  private static boolean isIntactCopy(Run run, RunDescriptor descriptor) {
-    return run.getSegment() != null
-        && run.getCorruptEntries().isEmpty()
-        && run.getSummary().equals(descriptor.summary())
-        && run.getDirectoryChecksum() == descriptor.directoryChecksum();
   }
 }

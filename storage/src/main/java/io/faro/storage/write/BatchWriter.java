@@ -24,7 +24,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -107,13 +109,15 @@ public final class BatchWriter {
 
   /**
    * Starts a batch. {@code callback} runs with the store lock held, and is told whether the runs
-   * that were not deleted meanwhile are now in the new segment.
+   * that were not deleted meanwhile are now in the new segment. They are not if {@code mayCommit}
+   * is false by then.
    */
   public void start(
       WriteKind kind,
       Disk disk,
       @Nullable ShuffleKey owner,
       List<Run> runs,
+      BooleanSupplier mayCommit,
       Consumer<Boolean> callback) {
     long byteCount = runs.stream().mapToLong(BatchWriter::getMaxRecordBytes).sum();
     long writeBytes =
@@ -133,7 +137,7 @@ public final class BatchWriter {
         () -> {
           CompletableFuture<DiskIo.Task<Written>> task =
               Futures.allOf(pins.stream().map(PinnedRun::indexed).toList())
-                  .thenApply(ignored -> disk.io.submit(disk.io.writers, () -> write(batch)));
+                  .thenApply(ignored -> submitBatch(batch));
           CompletableFuture<Void> committed =
               task.thenCompose(DiskIo.Task::result)
                   .handle(
@@ -145,14 +149,30 @@ public final class BatchWriter {
                         }
                         context.lock.run(
                             () -> {
-                              finishBatch(batch, byteCount, written);
-                              callback.accept(written != null);
+                              // The catalog must not point at a disk that was detached meanwhile.
+                              Written kept =
+                                  disk.attached && mayCommit.getAsBoolean() ? written : null;
+                              finishBatch(batch, byteCount, kept);
+                              callback.accept(kept != null);
                             });
                         return null;
                       });
           CompletableFuture.allOf(committed, task.thenCompose(DiskIo.Task::finished))
               .whenComplete((ignored, failure) -> context.lock.run(() -> unpinBatch(batch)));
         });
+  }
+
+  /** A hang of a disk that the batch reads fails it too, so that other batches can follow. */
+  private DiskIo.Task<Written> submitBatch(Batch batch) {
+    DiskIo io = batch.segment.getDisk().io;
+    DiskIo.Task<Written> task = io.submit(io.writers, () -> write(batch));
+    batch.runs.stream()
+        .map(PinnedRun::getDisk)
+        .filter(Objects::nonNull)
+        .filter(source -> !source.io.equals(io))
+        .distinct()
+        .forEach(source -> source.io.failOnHang(task));
+    return task;
   }
 
   /** No batch takes more of a disk's reserve than a flush does, unless every disk is full. */
@@ -184,7 +204,6 @@ public final class BatchWriter {
         segment.addDeadBytes(run.getRecordBytes());
       } else {
         segment.add(run, written.runOffsets.get(index));
-        run.setUnreadable(false);
       }
     }
     (batch.kind == WriteKind.RELOCATION ? context.relocatedBytes : context.flushedBytes)
@@ -201,6 +220,7 @@ public final class BatchWriter {
     List<RunDescriptor> descriptors =
         context.lock.call(() -> batch.runs.stream().map(pin -> pin.run().getDescriptor()).toList());
     Segment segment = batch.segment;
+    segment.getDisk().checkMounted();
     ByteBuf staging = context.allocator.directBuffer(batch.writeBytes + ALIGNMENT);
     try (OpenFile file = segment.getDisk().io.open(segment.getFile(), Mode.BULK_WRITE);
         SegmentFiles sources = new SegmentFiles(true)) {
@@ -217,9 +237,8 @@ public final class BatchWriter {
             descriptors.get(index),
             pin,
             sources,
-            () ->
-                CorruptionRecorder.markUnreadable(
-                    context, pin.run(), pin.segment(), "it could not be copied"));
+            failure ->
+                CorruptionRecorder.markUnreadable(context, pin.run(), pin.segment(), failure));
       }
       writer.sync();
       if (batch.startOffset == 0) {

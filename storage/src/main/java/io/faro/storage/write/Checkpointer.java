@@ -10,6 +10,7 @@ import io.faro.storage.context.StoreContext;
 import io.faro.storage.disk.Disk;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
+import io.faro.storage.format.Checkpoint.RunAddress;
 import io.faro.storage.format.Checkpoint.SegmentEntry;
 import io.faro.storage.format.Checkpoint.Watermark;
 import io.faro.storage.format.CheckpointEncoder;
@@ -37,6 +38,10 @@ public final class Checkpointer {
   private long sequence;
   private long lastStartNanos;
   private int pendingCount;
+
+  /** A change starts a checkpoint, so that a crash does not discard the record of damage. */
+  private long lastDataLossCount;
+
   private boolean stopped;
   private long resumeCount;
 
@@ -59,6 +64,11 @@ public final class Checkpointer {
 
   boolean isStopped() {
     return stopped;
+  }
+
+  /** Returns whether the checkpoint of this process's planned stop is written or in progress. */
+  boolean claimsStop() {
+    return stopped && stopSequence != 0;
   }
 
   public boolean allowsAppends() {
@@ -87,7 +97,9 @@ public final class Checkpointer {
     long ageNanos = context.platform.getNanoTime() - lastStartNanos;
     if (!stopped
         && pendingCount == 0
-        && (stopSequence != 0 || ageNanos >= context.settings.checkpointInterval().toNanos())) {
+        && (stopSequence != 0
+            || lastDataLossCount != context.dataLossCount.sum()
+            || ageNanos >= context.settings.checkpointInterval().toNanos())) {
       catalog.expireWatermarks();
       tryWrite(0);
     }
@@ -138,6 +150,7 @@ public final class Checkpointer {
   private CompletableFuture<Void> write(long stoppedIncarnation) {
     long writtenSequence = ++sequence;
     lastStartNanos = context.platform.getNanoTime();
+    lastDataLossCount = context.dataLossCount.sum();
     if (stoppedIncarnation != 0) {
       stopSequence = writtenSequence;
     }
@@ -147,6 +160,7 @@ public final class Checkpointer {
             .toList();
     List<Long> diskIds = targets.stream().map(disk -> disk.id).toList();
     List<Watermark> watermarks = catalog.listWatermarks();
+    List<RunAddress> damagedRuns = listDamagedRuns();
     List<CompletableFuture<Void>> writes = new ArrayList<>();
     for (Disk disk : targets) {
       List<Segment> listed = List.copyOf(segments.getSegments(disk));
@@ -157,7 +171,9 @@ public final class Checkpointer {
                     new CheckpointEncoder(
                         writtenSequence, stoppedIncarnation, diskIds, watermarks, listed.size());
                 listed.forEach(segment -> encoder.addSegment(readEntry(segment)));
-                disk.io.replaceFile(FileNames.CHECKPOINT, encoder.finish());
+                disk.checkMounted();
+                disk.io.replaceFile(FileNames.CHECKPOINT, encoder.finish(damagedRuns));
+                disk.checkMounted();
               }));
     }
     pendingCount++;
@@ -172,6 +188,18 @@ public final class Checkpointer {
                         context.reportSpaceFreed();
                       }
                     }));
+  }
+
+  private List<RunAddress> listDamagedRuns() {
+    return disks.getDisks().stream()
+        .flatMap(disk -> segments.getSegments(disk).stream())
+        .filter(Segment::hasDamagedRun)
+        .flatMap(
+            segment ->
+                segment.getRuns().stream()
+                    .filter(run -> run.getDamage() != Run.Damage.NONE)
+                    .map(run -> new RunAddress(segment.getId(), run.getSegmentOffset())))
+        .toList();
   }
 
   /**

@@ -13,6 +13,7 @@ import io.faro.storage.disk.WriteKind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class Compactor {
   private boolean relocating;
 
   private boolean storeFull;
+  private long tickCount;
 
   public Compactor(
       StoreContext context,
@@ -51,8 +53,9 @@ public final class Compactor {
   /** {@code storeFull} is whether pushes are refused for lack of disk space. */
   public void tick(boolean storeFull) {
     this.storeFull = storeFull;
+    tickCount++;
     // The checkpoint of a planned stop is whole only while its segments exist.
-    if (checkpointer.isStopped()) {
+    if (checkpointer.claimsStop()) {
       return;
     }
     for (Disk disk : disks.getDisks()) {
@@ -76,12 +79,14 @@ public final class Compactor {
         .forEach(segment -> segment.setMostlyDeadTickCount(0));
   }
 
-  private static boolean isDeletable(Segment segment) {
+  /** A failed disk gets its deletions too, because it may have failed for lack of inodes. */
+  private boolean isDeletable(Segment segment) {
     Disk disk = segment.getDisk();
     return segment.getRuns().isEmpty()
         && !segment.isReferenced()
-        && !disk.isFailed()
-        && !disk.isHung();
+        && !segment.isUnscanned()
+        && !disk.isOffline()
+        && (!disk.isFailed() || tickCount % Disk.TICKS_PER_PROBE == 0);
   }
 
   private void deleteSegment(Segment segment) {
@@ -89,7 +94,12 @@ public final class Compactor {
     segments.seal(segment);
     segment.retain();
     disk.io
-        .submitMaintenanceTask(() -> disk.io.delete(segment.getFile()))
+        .submitMaintenanceTask(
+            () -> {
+              disk.io.delete(segment.getFile());
+              // Below the mount point, the deletion of an absent file succeeds.
+              disk.checkMounted();
+            })
         .whenComplete(
             (ignored, failure) ->
                 context.lock.run(
@@ -102,22 +112,39 @@ public final class Compactor {
   }
 
   private void relocateNext() {
-    if (relocating || checkpointer.isStopped()) {
+    if (relocating || checkpointer.claimsStop()) {
+      return;
+    }
+    // A planned stop leaves the disks to its flush, unless that needs the space.
+    if (!checkpointer.isStopped() && relocateFirstDue(Compactor::isIntact, Integer.MAX_VALUE)) {
       return;
     }
     for (Disk disk : disks.getDisks()) {
-      for (Segment segment : segments.getSegments(disk)) {
-        if (needsRelocation(segment) && relocateRuns(segment)) {
-          return;
-        }
-      }
-    }
-    for (Disk disk : disks.getDisks()) {
       Segment segment = isShortOfSpace(disk) ? findEmptiestSegment(disk) : null;
-      if (segment != null && relocateRuns(segment)) {
+      if (segment != null && relocateRuns(segment, Compactor::isIntact, Integer.MAX_VALUE)) {
         return;
       }
     }
+    // Runs that have failed a read go last and singly, so that they hold up no other.
+    if (!checkpointer.isStopped()) {
+      relocateFirstDue(run -> !run.isUnreadable(), 1);
+    }
+  }
+
+  private boolean relocateFirstDue(Predicate<Run> filter, int maxRunCount) {
+    for (Disk disk : disks.getDisks()) {
+      for (Segment segment : segments.getSegments(disk)) {
+        if (needsRelocation(segment) && relocateRuns(segment, filter, maxRunCount)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a read of {@code run} is expected to succeed. */
+  private static boolean isIntact(Run run) {
+    return !run.isUnreadable() && (run.getMemory() != null || run.getDamage() == Run.Damage.NONE);
   }
 
   private boolean isShortOfSpace(Disk disk) {
@@ -148,12 +175,13 @@ public final class Compactor {
                 disk -> disk.getWritableBytes(WriteKind.RELOCATION, /* useWholeReserve= */ false))
             .sum();
     return segment.getLiveBytes() <= writableBytes
-        && segment.getRuns().stream().noneMatch(Run::isUnreadable);
+        && !segment.isUnscanned()
+        && segment.getRuns().stream().allMatch(Compactor::isIntact);
   }
 
   private boolean needsRelocation(Segment segment) {
     Disk disk = segment.getDisk();
-    return disk.draining
+    return disk.isDraining()
         || disk.isHung()
         || disk.isFailed()
         || (isMostlyDead(segment) && isCompactionDue(segment) && canEmpty(segment));
@@ -175,12 +203,12 @@ public final class Compactor {
         && !segment.getDisk().activeWrites.contains(WriteKind.BACKGROUND);
   }
 
-  private boolean relocateRuns(Segment segment) {
+  private boolean relocateRuns(Segment segment, Predicate<Run> filter, int maxRunCount) {
     List<Run> runs = new ArrayList<>();
     Disk target = null;
     long byteCount = 0;
     for (Run run : segment.getRuns()) {
-      if (run.isUnreadable()) {
+      if (!filter.test(run)) {
         continue;
       }
       byteCount += BatchWriter.getMaxRecordBytes(run);
@@ -189,8 +217,9 @@ public final class Compactor {
         if (target == null) {
           return false;
         }
-      } else if (byteCount
-          > writer.getBatchBytes(WriteKind.RELOCATION, target, /* stopping= */ false)) {
+      } else if (runs.size() == maxRunCount
+          || byteCount
+              > writer.getBatchBytes(WriteKind.RELOCATION, target, /* stopping= */ false)) {
         break;
       }
       runs.add(run);
@@ -205,6 +234,8 @@ public final class Compactor {
         target,
         segment.getOwner(),
         runs,
+        // A planned stop's checkpoint must list each run exactly once.
+        () -> !checkpointer.claimsStop(),
         written -> {
           relocating = false;
           if (written) {

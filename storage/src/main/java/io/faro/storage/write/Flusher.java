@@ -79,6 +79,14 @@ public final class Flusher {
     (sync ? syncRuns : waitingRuns).add(run);
   }
 
+  /** Writes a cached run again, whose segment is gone. */
+  public void rewrite(Run run) {
+    if (dirtyRuns.add(run)) {
+      buffer.markDirty(run, requireNonNull(run.getMemory()));
+      dueRuns.add(run);
+    }
+  }
+
   /** Sets whether a planned stop is in progress, which writes more batches at once. */
   void setStopping(boolean stopping) {
     this.stopping = stopping;
@@ -253,6 +261,7 @@ public final class Flusher {
         disk,
         owner,
         runs,
+        () -> true,
         written -> {
           writingBytes -= byteCount;
           pausedUntilTick |= !written && disk.getWritableBytes(kind, false) > 0;

@@ -12,6 +12,7 @@ import io.faro.storage.format.RunDescriptor;
 import io.faro.storage.memory.RunMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.Consumer;
 
 /**
  * Appends one batch of records to a segment, through an aligned staging buffer. A batch starts and
@@ -46,7 +47,8 @@ final class SegmentWriter {
   }
 
   /** Appends a run's record. {@code onReadFailure} runs if its old segment cannot be read. */
-  void appendRun(RunDescriptor run, PinnedRun source, SegmentFiles files, Runnable onReadFailure)
+  void appendRun(
+      RunDescriptor run, PinnedRun source, SegmentFiles files, Consumer<IOException> onReadFailure)
       throws IOException {
     appendHeader(new RecordHeader(startOffset, run, !source.run().getCorruptEntries().isEmpty()));
     RunMemory memory = source.memory();
@@ -70,7 +72,7 @@ final class SegmentWriter {
 
   /** The index and the blocks are copied unverified, and keep their checksums. */
   private void appendStored(
-      RunDescriptor run, PinnedRun source, SegmentFiles files, Runnable onReadFailure)
+      RunDescriptor run, PinnedRun source, SegmentFiles files, Consumer<IOException> onReadFailure)
       throws IOException {
     Segment segment = requireNonNull(source.segment());
     append(
@@ -81,7 +83,7 @@ final class SegmentWriter {
                 source.segmentOffset() + offset,
                 destination.slice(destinationOffset, length));
           } catch (IOException e) {
-            onReadFailure.run();
+            onReadFailure.accept(e);
             throw e;
           }
         },

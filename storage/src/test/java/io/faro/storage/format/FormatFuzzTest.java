@@ -47,10 +47,16 @@ class FormatFuzzTest {
             -8,
             List.of(1L, 2L),
             List.of(new Checkpoint.Watermark(new ShuffleKey(7, 1), 12)),
-            List.of(new Checkpoint.SegmentEntry(-5, 1 << 20, List.of(stored, stored))));
+            List.of(new Checkpoint.SegmentEntry(-5, 1 << 20, List.of(stored, stored))),
+            List.of(new Checkpoint.RunAddress(-5, 4096)));
     IdentityFile identity =
         new IdentityFile(
-            "grün", 3, 4, 5, List.of(new IdentityFile.DiskEntry(4, "/数据", true, false)));
+            "grün",
+            3,
+            4,
+            5,
+            List.of(
+                new IdentityFile.DiskEntry(4, "/数据", true, IdentityFile.DrainState.DRAINED, "/")));
     RecordHeader header = new RecordHeader(8192, RUN, true);
     return Stream.of(
         new Format(checkpoint, checkpoint.encode(), Checkpoint::decode),
