@@ -109,6 +109,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   @Override
   public HeartbeatRequest newHeartbeat(boolean withInventory) {
     RepairService.Progress progress = state.getRepairProgress();
+    // Read before the loss count, which rises when hidden blocks return.
+    if (progress.leaving() && state.store.mayHideBlocks()) {
+      // Their size is unknown, and any amount keeps a decommission from finishing.
+      progress = progress.addRecentBytes(1);
+    }
     HeartbeatRequest.Builder request =
         HeartbeatRequest.newBuilder()
             .setServerId(state.getIdentity().serverId())

@@ -87,9 +87,7 @@ final class RequestHandlers {
             .handle(Methods.SET_STANDBY, cacheHandoff::setStandbyGroups)
             .handle(Methods.VERIFY, this::verifyDisks)
             .handle(Methods.FLUSH, call -> respondOnCompletion(call, store.flushAll()))
-            .handle(
-                Methods.DRAIN_DISK,
-                call -> respondOnCompletion(call, store.drainDisk(getDirectory(call))))
+            .handle(Methods.DRAIN_DISK, this::drainDisk)
             .handle(
                 Methods.ADD_DISK,
                 call -> respondOnCompletion(call, store.addDisk(getDirectory(call))));
@@ -130,6 +128,13 @@ final class RequestHandlers {
               .formatted(call.getRequest().getIncarnation(), incarnation));
     }
     respondOnCompletion(call, store.verifyDisks());
+  }
+
+  private void drainDisk(Call<DiskRequest, Empty> call) {
+    Path directory = getDirectory(call);
+    respondOnCompletion(
+        call,
+        call.getRequest().getForce() ? store.discardDisk(directory) : store.drainDisk(directory));
   }
 
   private static Path getDirectory(Call<DiskRequest, Empty> call) {

@@ -67,7 +67,7 @@ final class DiskCommand {
               names = "--force",
               description = "Give up the blocks that a missing, failed or hung disk still has.")
           boolean force) {
-    target.callServer(Methods.DRAIN_DISK, DiskRequest.newBuilder() /*FORCE*/);
+    target.callServer(Methods.DRAIN_DISK, DiskRequest.newBuilder().setForce(force));
   }
 
   @Command(

@@ -16,6 +16,7 @@ import io.faro.core.Address;
 import io.faro.core.placement.Member;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.MemberEntry;
@@ -259,6 +260,28 @@ class MembershipTest {
     server.start();
     cluster.runSeconds(1);
     assertRegistrationRefused(delayedRequest, ERROR_CODE_SERVER_REMOVED, "a later process");
+  }
+
+  @Test
+  void serverWithAMissingDiskIsNotDecommissioned() {
+    Function<Leader, ServerStatus> decommission =
+        leader ->
+            leader.serverAdministration.decommissionServer(
+                DecommissionServerRequest.newBuilder().setServer("2").build());
+    DiskReport missing = server.disk.toBuilder().setState("missing").build();
+    server.disk = missing;
+    cluster.runSeconds(2);
+    cluster.assertRefused(decommission, ERROR_CODE_FAILED_PRECONDITION, "missing disks");
+
+    server.disk = missing.toBuilder().setState("drained").build();
+    cluster.runSeconds(2);
+    cluster.call(decommission);
+    cluster.runSeconds(3);
+    assertThat(cluster.call(decommission).getDecommissioned()).isTrue();
+
+    server.disk = missing;
+    cluster.runSeconds(2);
+    assertThat(cluster.call(decommission).getDecommissioned()).isFalse();
   }
 
   @Test

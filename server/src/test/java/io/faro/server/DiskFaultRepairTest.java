@@ -1,0 +1,47 @@
+package io.faro.server;
+
+import static io.faro.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.placement.Member;
+import org.junit.jupiter.api.Test;
+
+/** Repair and decommission while a disk hides blocks. */
+class DiskFaultRepairTest extends ClusterFixture {
+  @Test
+  void repairsTheBlocksThatADiskFaultHidFromTheFirstPass() {
+    hideBlockOnFirstServer();
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+
+    cluster.getFiles(1).setFailingReads(false);
+
+    TestClient third = cluster.connect(3);
+    waitUntil(() -> third.readAttempts().contains(1L));
+  }
+
+  @Test
+  void aDecommissionDoesNotFinishWhileADiskHidesBlocks() {
+    hideBlockOnFirstServer();
+
+    coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    waitUntil(
+        () -> coordinator.knowsCurrentMap(1) && cluster.getStatus(1).underReplicatedBytes() == 0);
+    cluster.getFiles(1).setFailingReads(false);
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+
+    assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
+  }
+
+  private void hideBlockOnFirstServer() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+    cluster.stop(1);
+    // Server 2 must not make a third copy when server 1 reports its fault.
+    cluster.crash(2);
+    long incarnation = cluster.start(1).getIncarnation();
+    waitUntil(() -> coordinator.getRegistration(1).getIncarnation() == incarnation);
+    cluster.getFiles(1).setFailingReads(true);
+    assertThat(cluster.connect(1).readAttempts()).isEmpty();
+    coordinator.setStatus(2, Member.Status.DEAD);
+  }
+}
