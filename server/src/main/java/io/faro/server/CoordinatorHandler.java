@@ -110,7 +110,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   public HeartbeatRequest newHeartbeat(boolean withInventory) {
     RepairService.Progress progress = state.getRepairProgress();
     // Read before the loss count, which rises when hidden blocks return.
-    if (progress.leaving() && state.store.mayHideBlocks()) {
+    if (isDecommissioning() && state.store.mayHideBlocks()) {
       // Their size is unknown, and any amount keeps a decommission from finishing.
       progress = progress.addRecentBytes(1);
     }
@@ -195,6 +195,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   /** Returns how an exit at this moment would end. */
   Termination getTermination() {
     return new Termination(targetVersion, refusal);
+  }
+
+  private boolean isDecommissioning() {
+    Member self = state.getClusterMap().findMember(state.getIdentity().serverId());
+    return self != null && self.status() == Member.Status.DECOMMISSIONING;
   }
 
   private void applyDrainOrder(DrainOrder order) {

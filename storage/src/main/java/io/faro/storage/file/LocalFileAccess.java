@@ -174,7 +174,7 @@ public final class LocalFileAccess implements FileAccess {
     if (directIo && supportsDirectIo(lockFile)) {
       directIoDirectories.add(directory);
     }
-    boolean readOnly = Files.isRegularFile(lockFile) && Files.getFileStore(lockFile).isReadOnly();
+    boolean readOnly = Files.isRegularFile(lockFile) && !Files.isWritable(lockFile);
     FileChannel channel = openChannel(lockFile, !readOnly, false);
     try {
       if (channel.tryLock(0, Long.MAX_VALUE, readOnly) == null) {
