@@ -2,6 +2,7 @@ package io.faro.storage.format;
 
 import io.faro.storage.ServerIdentity;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,15 +16,21 @@ public record IdentityFile(
   private static final int MAGIC = 0xFA20_4944;
   private static final int MAX_BYTES_PER_CHAR = 3;
 
-  /** How far a disk's drain is. The file has the ordinal; before 0.2.1, all but 0 mean the same. */
+  /** How far a disk's drain is. Before 0.2.1, all codes but 0 mean the same. */
   public enum DrainState {
-    NONE,
+    NONE(0),
     /** It takes no writes, and no block is expected of it. What it has when found is moved. */
-    DISCARDED,
+    DISCARDED(1),
     /** It takes no writes, and may have the only copy of a block. */
-    DRAINING,
+    DRAINING(2),
     /** Every block has been moved. Any segment that remains is outdated. */
-    DRAINED;
+    DRAINED(3);
+
+    private final int code;
+
+    DrainState(int code) {
+      this.code = code;
+    }
 
     /** Returns whether the absence of such a disk may hide blocks. */
     public boolean mayHaveBlocks() {
@@ -59,7 +66,7 @@ public record IdentityFile(
     for (DiskEntry disk : disks) {
       Formats.putString(buffer.putLong(disk.diskId), disk.directory);
       Formats.putBoolean(buffer, disk.added);
-      buffer.put((byte) disk.drainState.ordinal());
+      buffer.put((byte) disk.drainState.code);
     }
     if (disks.stream().anyMatch(disk -> !disk.mountPoint.isEmpty())) {
       disks.forEach(disk -> Formats.putString(buffer, disk.mountPoint));
@@ -106,8 +113,10 @@ public record IdentityFile(
   }
 
   private static DrainState decodeDrainState(ByteBuffer buffer) {
-    DrainState[] states = DrainState.values();
-    int ordinal = Byte.toUnsignedInt(buffer.get());
-    return ordinal < states.length ? states[ordinal] : DrainState.DRAINING;
+    int code = buffer.get();
+    return Arrays.stream(DrainState.values())
+        .filter(state -> state.code == code)
+        .findAny()
+        .orElse(DrainState.DRAINING);
   }
 }
