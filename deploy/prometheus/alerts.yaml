@@ -21,6 +21,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} servers are dead."
+      - alert: FaroServersUnreachable
+        expr: max(faro_coordinator_unreachable_servers) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} servers are unreachable, and their data is not being repaired."
       - alert: FaroRepairStalled
         expr: max(faro_coordinator_under_replicated_bytes) > 0
         for: 30m

@@ -60,6 +60,7 @@ class HelmChartIT {
   @Test
   void replacesACoordinatorOnlyWhileAllAreReady() throws Exception {
     runChecked("helm install quorum " + CHART + " --no-hooks --set image=faro");
+    setPodStatus("quorum-coordinator-0", "{\"phase\":\"Running\"}");
     setPodStatus("quorum-coordinator-1", READY);
     setPodStatus("quorum-coordinator-2", READY);
     List<String> oldIds = getCoordinatorIds();
@@ -82,6 +83,28 @@ class HelmChartIT {
     assertThat(job.waitFor()).as(kubernetes.readLog(job)).isZero();
     runChecked(
         "kubectl auth can-i delete pods/quorum-coordinator-2 --as system:serviceaccount:default:quorum-upgrade");
+  }
+
+  @Test
+  void replacesPodsThatCannotStartWithoutWaitingForThem() throws Exception {
+    runChecked(
+        "helm install pending " + CHART + " --no-hooks --set image=faro --set server.replicas=3");
+    String crashLoop =
+        "{\"phase\":\"Running\",\"containerStatuses\":[{\"name\":\"server\",\"state\":{\"waiting\":{}}}]}";
+    setPodStatus("pending-server-1", crashLoop);
+    runChecked("kubectl wait statefulset pending-server --for jsonpath={.status.replicas}=3");
+    String listIds =
+        "kubectl get pods -l app.kubernetes.io/instance=pending,app.kubernetes.io/component=server"
+            + " -o jsonpath={.items[*].metadata.uid}";
+    String[] oldIds = runChecked(listIds).split(" ");
+
+    runChecked(
+        "helm upgrade pending "
+            + CHART
+            + " --no-hooks --reuse-values --set server.javaOptions=-Xmx2g");
+    kubernetes.runCommand("RELEASE=pending " + CHART.resolve("files/upgrade-pods")).assertSuccess();
+
+    assertThat(runChecked(listIds)).doesNotContain(oldIds);
   }
 
   @Test

@@ -2,8 +2,8 @@ package io.faro.cli;
 
 import static io.faro.cli.support.CommandResult.runAdmin;
 import static io.faro.cli.support.CommandResult.startAdmin;
+import static io.faro.cli.support.Waits.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -61,7 +60,7 @@ class MaintenanceIT {
   void repeatedRunDrainsAndAwaitsTheCurrentProcess() throws Exception {
     runAdmin(cluster, "maintenance run server-1 --command " + writeScript(STOP_SERVERS, "exit 9"))
         .assertFailure(1, "code 9");
-    await().atMost(Duration.ofMinutes(1)).until(() -> server.getStartCount() == 2);
+    await().until(() -> server.getStartCount() == 2);
     cluster.awaitServing();
     runAdmin(cluster, "maintenance acquire server-1").assertFailure(1, "restarted under it");
 
@@ -96,6 +95,27 @@ class MaintenanceIT {
       waiting.join().assertFailure(1, "cancelled");
       assertThat(getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_ACTIVE);
     }
+  }
+
+  @Test
+  void releaseAwaitsTheRestartOfADeadOrDecommissioningServer() throws Exception {
+    server.hold();
+    server.findProcess().ifPresent(Processes::kill);
+    await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_DEAD);
+    runAdmin(cluster, "maintenance acquire server-1").assertSuccess();
+    runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 0")
+        .assertFailure(4, "[server-1] to restart");
+    server.release();
+    runAdmin(cluster, "maintenance release server-1 --after-restart").assertSuccess();
+
+    runAdmin(cluster, "server decommission server-1").assertSuccess();
+    runAdmin(cluster, "maintenance acquire server-1").assertSuccess();
+    server.findProcess().ifPresent(Processes::terminate);
+    await()
+        .until(
+            () ->
+                cluster.getAdminClient().getStatus().getLocks(0).getRestartedServerIdsCount() == 1);
+    runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 1m").assertSuccess();
   }
 
   private MemberStatus getStatus() {

@@ -17,7 +17,6 @@ import io.faro.cli.support.Http;
 import io.faro.cli.support.Programs;
 import io.faro.cli.support.TestApplication;
 import io.faro.core.Address;
-import io.faro.testing.support.Processes;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
@@ -91,7 +90,7 @@ class MonitoringIT {
     Programs.findOrSkip("promtool");
     Path configurationFile = writePrometheusFiles();
     runProcess(directory, "promtool", "check", "config", configurationFile).assertSuccess();
-    LocalNode server = cluster.getServers().get(2);
+    cluster.awaitServing();
     try (PortReservations ports = new PortReservations()) {
       Address address = ports.reserveAddress();
       Process prometheus =
@@ -108,12 +107,15 @@ class MonitoringIT {
         for (String query : JSON.readTree(DASHBOARD_FILE.toFile()).findValuesAsText("expr")) {
           awaitSeries(address, query.replace("$__rate_interval", "1m"));
         }
-        server.hold();
-        server.findProcess().ifPresent(Processes::kill);
+        killServers(cluster.getServers().subList(2, 3));
         awaitSeries(address, "ALERTS{alertname='FaroServerDead'}");
+        killServers(cluster.getServers().subList(0, 2));
+        // Longer than dead-timeout, so no server will be declared dead.
+        awaitSeries(address, "min_over_time(faro_coordinator_unreachable_servers[6s]) == 2");
+        awaitSeries(address, "ALERTS{alertname='FaroServersUnreachable'}");
       } finally {
         prometheus.destroyForcibly().waitFor();
-        server.release();
+        cluster.getServers().forEach(LocalNode::release);
       }
     }
   }
@@ -135,6 +137,13 @@ class MonitoringIT {
                       .asString()
                       .endsWith("large"));
     }
+  }
+
+  private static void killServers(List<LocalNode> servers) {
+    servers.forEach(LocalNode::hold);
+    servers.stream()
+        .flatMap(server -> server.findProcess().stream())
+        .forEach(Process::destroyForcibly);
   }
 
   private static Path writePrometheusFiles() throws IOException {

@@ -172,9 +172,7 @@ class UpgradeIT {
       cluster.getServers().forEach(LocalNode::hold);
       CompletableFuture<CommandResult> waiting =
           CommandResult.startAdmin(cluster, "upgrade start --wait --target-version " + NEW);
-      await()
-          .atMost(Duration.ofMinutes(1))
-          .until(() -> cluster.getServers().stream().anyMatch(node -> node.getPid().isEmpty()));
+      await().until(() -> cluster.getServers().stream().anyMatch(node -> node.getPid().isEmpty()));
 
       runAdmin(cluster, "upgrade rollback").assertSuccess();
       cluster.getServers().forEach(LocalNode::release);
@@ -189,10 +187,10 @@ class UpgradeIT {
   private static List<String> crashServerThreeTimes(LocalCluster cluster) throws Exception {
     LocalNode server = cluster.getServers().get(0);
     for (int crashCount = 0; crashCount < 3; crashCount++) {
-      await().atMost(Duration.ofMinutes(1)).until(server::isReady);
+      await().until(server::isReady);
       server.findProcess().ifPresent(Processes::kill);
     }
-    await().atMost(Duration.ofMinutes(1)).until(server::isReady);
+    await().until(server::isReady);
     cluster.awaitServing();
     return getServerVersions(cluster);
   }

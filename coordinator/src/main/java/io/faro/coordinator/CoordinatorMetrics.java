@@ -114,6 +114,15 @@ final class CoordinatorMetrics {
           "status",
           Display.formatEnum(ProtoConversions.toProto(memberStatus)));
     }
+    addGauge(
+        registry,
+        "unreachable_servers",
+        "Servers that send no heartbeats, but are neither dead nor in maintenance",
+        (double)
+            status.getServersList().stream()
+                .filter(server -> server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE)
+                .filter(server -> !server.getLive())
+                .count());
     addGaugeByState(
         registry,
         "members",

@@ -11,7 +11,11 @@ import io.faro.transport.proto.CoordinatorList;
 import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.rpc.Method;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.Map;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -92,9 +96,26 @@ final class CoordinatorCommand {
       @Mixin NodeConfiguration node,
       @Mixin Output output)
       throws IOException {
-    String summary =
-        CoordinatorProcess.recover(Configuration.parse(node.readEntries(), CoordinatorOptions.ALL));
+    Configuration configuration = Configuration.parse(node.readEntries(), CoordinatorOptions.ALL);
+    checkFileOwners(configuration.get(CoordinatorOptions.DATA_DIR));
+    String summary = CoordinatorProcess.recover(configuration);
     output.printResult(Map.of("summary", summary), summary);
+  }
+
+  /** The service could not read the files that another user's recovery writes. */
+  private static void checkFileOwners(Path directory) throws IOException {
+    UserPrincipal user = Files.getOwner(Path.of("/proc/self"));
+    try (Stream<Path> entries = Files.list(directory)) {
+      for (Path file : entries.filter(Files::isRegularFile).toList()) {
+        UserPrincipal owner = Files.getOwner(file);
+        if (!owner.equals(user)) {
+          throw new CommandFailure(
+              CommandFailure.EXIT_FAILED,
+              "nothing was changed, because %s belongs to the user %s; run this command as that user"
+                  .formatted(file, owner));
+        }
+      }
+    }
   }
 
   private static void changeGroup(

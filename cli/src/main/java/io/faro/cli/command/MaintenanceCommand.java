@@ -15,9 +15,11 @@ import io.faro.transport.proto.ReleaseLockResponse;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -88,23 +90,21 @@ final class MaintenanceCommand {
 
     private static boolean hasRestarted(ServerStatus earlier, ClusterStatus cluster) {
       ServerStatus server = Connection.getCurrentStatus(earlier, cluster);
-      if (server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD) {
-        throw new CommandFailure(
-            EXIT_FAILED,
-            "server '" + server.getName() + "' did not return within the lock's --ttl");
-      }
-      if (server.getIncarnation() != earlier.getIncarnation()) {
-        return server.getLive();
-      }
-      if (cluster.getLocksList().stream()
-          .noneMatch(lock -> lock.getServerIdsList().contains(server.getServerId()))) {
+      Optional<MaintenanceLockStatus> lock =
+          cluster.getLocksList().stream()
+              .filter(candidate -> candidate.getServerIdsList().contains(server.getServerId()))
+              .findFirst();
+      boolean newIncarnation = server.getIncarnation() != earlier.getIncarnation();
+      if (lock.isEmpty() && !newIncarnation) {
         throw new CommandFailure(
             EXIT_FAILED,
             "server '%s' did not return from a restart while a lock held it; the lock has expired or was released"
                 .formatted(server.getName()));
       }
-      // A locked server is in maintenance until another incarnation than the locked one registers.
-      return server.getLive() && server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE;
+      // Coordinators before 0.2.1 list no restarted servers, but end their maintenance status.
+      return newIncarnation
+          || lock.orElseThrow().getRestartedServerIdsList().contains(server.getServerId())
+          || server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE;
     }
 
     /** Returns the names of the servers that the lock {@code lockId} holds. */
@@ -258,8 +258,17 @@ final class MaintenanceCommand {
         locks.connection.getServers(Objects.requireNonNullElse(servers, List.of()));
     List<List<String>> waves = planWaves(selected, waveSize);
     waves.forEach(RestartCommand::checkArguments);
+    List<String> restarted = new ArrayList<>();
     for (int index = 0; index < waves.size(); index++) {
-      List<String> wave = waves.get(index);
+      List<String> planned = waves.get(index);
+      List<String> wave =
+          locks.connection.getServers(List.of()).stream()
+              .filter(server -> planned.contains(server.getName()) && isEligible(server))
+              .map(ServerStatus::getName)
+              .toList();
+      if (wave.isEmpty()) {
+        continue;
+      }
       locks.output.printProgress("Wave %d of %d: %s".formatted(index + 1, waves.size(), wave));
       // A failed run may have left this wave's lock, and have restarted some of its servers.
       MaintenanceLockStatus lock =
@@ -273,8 +282,8 @@ final class MaintenanceCommand {
           Duration.ofMillis(Math.max(locks.timeout.toMillis(), lock.getRemainingMillis())));
       locks.awaitRestart(drained);
       locks.release(lock.getLockId(), wave, false);
+      restarted.addAll(wave);
     }
-    List<String> restarted = waves.stream().flatMap(List::stream).toList();
     List<String> skipped =
         selected.stream().map(ServerStatus::getName).filter(n -> !restarted.contains(n)).toList();
     locks.output.printResult(
@@ -284,12 +293,13 @@ final class MaintenanceCommand {
                 restarted.size(), waves.size(), skipped.isEmpty() ? "" : "; skipped " + skipped));
   }
 
+  private static boolean isEligible(ServerStatus server) {
+    return server.getStatus() != MemberStatus.MEMBER_STATUS_DEAD
+        && server.getStatus() != MemberStatus.MEMBER_STATUS_DECOMMISSIONING;
+  }
+
   private static List<List<String>> planWaves(List<ServerStatus> servers, int waveSize) {
-    List<ServerStatus> eligible =
-        servers.stream()
-            .filter(server -> server.getStatus() != MemberStatus.MEMBER_STATUS_DEAD)
-            .filter(server -> server.getStatus() != MemberStatus.MEMBER_STATUS_DECOMMISSIONING)
-            .toList();
+    List<ServerStatus> eligible = servers.stream().filter(MaintenanceCommand::isEligible).toList();
     return Waves.planWaves(eligible, ServerStatus::getDomain, waveSize).stream()
         .map(wave -> wave.stream().map(ServerStatus::getName).toList())
         .toList();

@@ -2,6 +2,7 @@ package io.faro.cli.command;
 
 import static io.faro.cli.support.CommandResult.runFaro;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.faro.cli.local.PortReservations;
 import io.faro.cli.output.Json;
@@ -141,6 +142,28 @@ class FaroCommandTest {
   @Test
   void printsJsonThatNoLocaleCanDamage() {
     assertThat(Json.encode(Map.of("user", "zoë"))).isASCII().contains("zo\\u00EB");
+  }
+
+  @Test
+  void keepsTheFilesOfAnotherUserReadableToThatUser() throws IOException {
+    assumeTrue(Files.getOwner(directory).getName().equals("root"), "changing an owner needs root");
+    Path keyFile = createKeyFile();
+    Path dataDirectory = directory.resolve("data");
+    Path configuration = directory.resolve("coordinator.properties");
+    Files.writeString(
+        configuration,
+        "data-dir=%s\ncluster-key-file=%s\nlisten-address=127.0.0.1:9700\ncoordinators=127.0.0.1:9700\n"
+            .formatted(dataDirectory, keyFile));
+    runFaro("coordinator", "init", "--config", configuration).assertSuccess();
+    Files.setAttribute(dataDirectory.resolve("identity"), "unix:uid", 4001);
+    Files.setAttribute(keyFile, "unix:uid", 4001);
+
+    runFaro("key", "add", "--key-file", keyFile).assertSuccess();
+    runFaro("coordinator", "recover", "--force", "--config", configuration)
+        .assertFailure(1, "4001", "as that user");
+
+    assertThat(Files.getAttribute(keyFile, "unix:uid")).isEqualTo(4001);
+    assertThat(Files.getAttribute(dataDirectory.resolve("identity"), "unix:uid")).isEqualTo(4001);
   }
 
   private Path createKeyFile() {

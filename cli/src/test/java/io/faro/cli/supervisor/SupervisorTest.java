@@ -121,7 +121,7 @@ class SupervisorTest {
 
     supervisor.start();
 
-    await().atMost(Duration.ofMinutes(1)).until(() -> supervisor.getStartCount() > 1);
+    await().until(() -> supervisor.getStartCount() > 1);
   }
 
   @Test
@@ -131,7 +131,7 @@ class SupervisorTest {
     builder.environment().put(StateDirectory.ENVIRONMENT_VARIABLE, directory.toString());
     Process orphan = builder.start();
     try {
-      await().atMost(Duration.ofMinutes(1)).until(() -> state.exists(READY_VERSION));
+      await().until(() -> state.exists(READY_VERSION));
 
       supervisor.start();
       await().until(state::isRestartExpected);

@@ -242,13 +242,18 @@ public final class Applications {
     return (int) runningById.values().stream().filter(quota::isExceededBy).count();
   }
 
-  /** Names an open read whose timeout would expire during a restart of {@code restartMillis}. */
-  public Optional<String> findEndangeredRead(long restartMillis) {
-    long maxAgeMillis = WAIT_REPORT_MILLIS + getInventoryDelayMillis();
-    long oldestMillis = clock.getMillis() - maxAgeMillis;
+  /**
+   * Returns why a restart could fail a read with disk durability. A restart may take all of
+   * read.timeout, so no open read that has used some of it may meet one.
+   */
+  public Optional<String> findEndangeredRead() {
+    long oldestMillis = clock.getMillis() - WAIT_REPORT_MILLIS - getInventoryDelayMillis();
+    if (oldestMillis < 0 && hasDiskDurability()) {
+      return Optional.of("the new leader waits for the reports of delayed reads");
+    }
     for (ApplicationActivity application : runningById.values()) {
       long remainingMillis = application.getMinRemainingReadMillis(oldestMillis);
-      if (remainingMillis < restartMillis + WAIT_REPORT_MILLIS) {
+      if (remainingMillis != Long.MAX_VALUE) {
         return Optional.of(
             "a read of application %d with disk durability has only %s of read.timeout left"
                 .formatted(application.getId(), Display.formatMillis(remainingMillis)));

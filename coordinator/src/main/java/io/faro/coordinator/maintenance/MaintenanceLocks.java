@@ -54,11 +54,6 @@ public final class MaintenanceLocks {
   /** A lock from an earlier leader is absent: its time to live starts with this leader. */
   private final Map<String, Long> renewedMillisById = new HashMap<>();
 
-  private final Map<String, Long> acquiredMillisById = new HashMap<>();
-
-  /** How long the last lock was held. */
-  private long expectedRestartMillis;
-
   public MaintenanceLocks(
       CoordinatorSettings settings,
       LeaderClock clock,
@@ -72,7 +67,6 @@ public final class MaintenanceLocks {
     this.state = writer.getState();
     this.membership = membership;
     this.applications = applications;
-    this.expectedRestartMillis = settings.restartTimeout().toMillis();
     this.admission = new LockAdmission(state, membership);
     this.verifier = verifier;
   }
@@ -135,7 +129,7 @@ public final class MaintenanceLocks {
     Optional<String> blockingReason =
         admission
             .findBlockingReason(servers)
-            .or(() -> applications.findEndangeredRead(expectedRestartMillis))
+            .or(applications::findEndangeredRead)
             .or(
                 () ->
                     state.getLocks().isEmpty()
@@ -145,7 +139,6 @@ public final class MaintenanceLocks {
       LOG.info(
           "Lock {} holds {}", lock.getLockId(), servers.stream().map(Membership::getName).toList());
       renewedMillisById.put(lock.getLockId(), clock.getMillis());
-      acquiredMillisById.put(lock.getLockId(), clock.getMillis());
       servers.forEach(server -> verifier.forget(Membership.getId(server)));
       putLock(lock.setDomain(servers.get(0).getMember().getDomain()).build());
     }
@@ -163,10 +156,6 @@ public final class MaintenanceLocks {
     if (remaining.isEmpty()) {
       writer.write(Change.newBuilder().setRemoveLock(lock.getLockId()));
       renewedMillisById.remove(lock.getLockId());
-      Long acquiredMillis = acquiredMillisById.remove(lock.getLockId());
-      if (acquiredMillis != null) {
-        expectedRestartMillis = clock.getMillis() - acquiredMillis;
-      }
     } else {
       writer.write(
           Change.newBuilder().setPutLock(lock.toBuilder().clearServers().addAllServers(remaining)));
@@ -244,6 +233,10 @@ public final class MaintenanceLocks {
         .setReason(lock.getReason())
         .setDomain(lock.getDomain())
         .addAllServerIds(listServerIds(lock))
+        .addAllRestartedServerIds(
+            listServerIds(lock).stream()
+                .filter(serverId -> membership.findDrainTarget(getServer(serverId)) == null)
+                .toList())
         .setRemainingMillis(getRemainingMillis(lock))
         .setReleasing(lock.getReleasing())
         .build();

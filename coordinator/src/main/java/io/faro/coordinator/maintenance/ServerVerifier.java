@@ -10,6 +10,7 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.VerifyRequest;
+import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.RpcException;
 import java.util.HashMap;
 import java.util.Map;
@@ -60,9 +61,11 @@ public final class ServerVerifier {
         || clock.getMillis() >= probe.retryMillis) {
       probe = startProbe(server, probe);
     }
+    // A restart can neither cause nor cure these two refusals.
     boolean writable =
         heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING
-            || server.getDecommissionMapVersion() != 0;
+            || server.getDecommissionMapVersion() != 0
+            || heartbeat.getLoad().getWriteRefusal() == WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
     return probe.result.equals(VerificationResult.PASSED) && !writable
         ? VerificationResult.ofPending("takes no writes")
         : probe.result;

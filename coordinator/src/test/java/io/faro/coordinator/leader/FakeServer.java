@@ -164,7 +164,9 @@ final class FakeServer {
             .setServerId(serverId)
             .setIncarnation(sender)
             .setPhase(
-                drained ? ServerPhase.SERVER_PHASE_DRAINING : ServerPhase.SERVER_PHASE_SERVING)
+                drained || writeRefusal != WriteRefusal.WRITE_REFUSAL_NONE
+                    ? ServerPhase.SERVER_PHASE_DRAINING
+                    : ServerPhase.SERVER_PHASE_SERVING)
             .setDrained(drained)
             .setKnownMapVersion(clusterMap.getVersion())
             .setHighestServerId(

@@ -13,6 +13,7 @@ import io.faro.transport.proto.CoordinatorList;
 import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
+import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
@@ -21,6 +22,7 @@ import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.WaitTimes;
+import io.faro.transport.proto.WriteRefusal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -271,7 +273,32 @@ class UpgradeTest {
 
     reporter.inventory = newDelayedReadReport(applicationId, 115_000);
     cluster.runSeconds(30);
+    assertThat(cluster.drainExits).as("the next restart may take longer than the last").hasSize(1);
+
+    reporter.inventory = Inventory.getDefaultInstance();
+    cluster.runSeconds(30);
     assertThat(cluster.drainExits).hasSize(2);
+  }
+
+  @Test
+  void newLeaderAdmitsNoLockBeforeItCanKnowOfDelayedReads() {
+    cluster.registerApplication(
+        RegisterApplicationRequest.newBuilder().setRequestId("r").setDiskDurability(true));
+    AcquireLockRequest reboot = AcquireLockRequest.newBuilder().addServers("s3").build();
+    cluster.failOver();
+    cluster.runSeconds(2);
+    assertThat(cluster.call(leader -> leader.locks.acquireLock(reboot)).hasLock()).isFalse();
+
+    cluster.runSeconds(10);
+    assertThat(cluster.call(leader -> leader.locks.acquireLock(reboot)).hasLock()).isTrue();
+  }
+
+  @Test
+  void serverWithFullDisksDoesNotPauseTheUpgrade() {
+    cluster.servers.get(1).writeRefusal = WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
+    cluster.servers.get(1).disk = DiskReport.newBuilder().setState("full").build();
+
+    assertThat(runUpgrade(newRequest("2")).getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
   }
 
   @Test
