@@ -1,9 +1,16 @@
 package io.faro.server;
 
+import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.placement.Member;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.VerifyRequest;
 import org.junit.jupiter.api.Test;
 
 /** Repair and decommission while a disk hides blocks. */
@@ -30,6 +37,24 @@ class DiskFaultRepairTest extends ClusterFixture {
     waitUntil(() -> coordinator.isFullyReplicated(1));
 
     assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
+  void replacesACopyThatOnlyTheCacheOfAFailedDiskHas() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+    cluster.connect(1, Principal.of(Role.ADMIN)).call(Methods.FLUSH, Empty.getDefaultInstance());
+
+    cluster.getFiles(1).setFailing(true);
+    VerifyRequest verify =
+        VerifyRequest.newBuilder().setIncarnation(cluster.getServer(1).getIncarnation()).build();
+    assertFailsWith(
+        ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+        () -> cluster.connect(1, Principal.of(Role.CLUSTER)).call(Methods.VERIFY, verify));
+
+    TestClient third = cluster.connect(3);
+    waitUntil(() -> third.readAttempts().contains(1L));
+    assertThat(cluster.connect(1).readAttempts()).containsExactly(1L);
   }
 
   private void hideBlockOnFirstServer() {

@@ -93,6 +93,7 @@ public interface BlockStore extends AutoCloseable {
    *     this also sets the group's single-copy mark
    * @throws IllegalArgumentException if any block is malformed, fails its checksum or is outside
    *     its slice's partitions; nothing is stored then
+   * @throws MetadataLimitException if the application has used up its share of the heap
    * @throws StorageException after {@link #stop}
    */
   AppendResult append(

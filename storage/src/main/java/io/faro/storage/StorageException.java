@@ -1,7 +1,7 @@
 package io.faro.storage;
 
 /** A storage operation failed for a reason other than its arguments. */
-public final class StorageException extends RuntimeException {
+public class StorageException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public StorageException(String message) {

@@ -17,6 +17,7 @@ import java.util.List;
  * @param maxFlushDuration dirty data is flushed when writing all of it would take longer
  * @param diskTimeout a disk is hung when one operation takes longer
  * @param maintenanceInterval the period of age, timeout, free space and compaction checks
+ * @param metadataBytes heap for the runs, groups and shuffles of all applications
  */
 public record StorageSettings(
     List<Path> directories,
@@ -29,8 +30,10 @@ public record StorageSettings(
     Duration maxFlushDuration,
     Duration checkpointInterval,
     Duration diskTimeout,
-    Duration maintenanceInterval) {
+    Duration maintenanceInterval,
+    long metadataBytes) {
   private static final int MAX_RUN_BYTES = 128 << 20;
+  private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
 
   public StorageSettings {
     directories = directories.stream().map(path -> path.toAbsolutePath().normalize()).toList();
@@ -46,6 +49,34 @@ public record StorageSettings(
       throw new IllegalArgumentException(
           "runBytes " + runBytes + " is not from 1 to " + MAX_RUN_BYTES);
     }
+  }
+
+  /** Gives the metadata half of the heap that the two caches leave, and at least an eighth. */
+  public StorageSettings(
+      List<Path> directories,
+      long bufferBytes,
+      int pageBytes,
+      int runBytes,
+      long segmentBytes,
+      long indexCacheBytes,
+      Duration maxDirtyAge,
+      Duration maxFlushDuration,
+      Duration checkpointInterval,
+      Duration diskTimeout,
+      Duration maintenanceInterval) {
+    this(
+        directories,
+        bufferBytes,
+        pageBytes,
+        runBytes,
+        segmentBytes,
+        indexCacheBytes,
+        maxDirtyAge,
+        maxFlushDuration,
+        checkpointInterval,
+        diskTimeout,
+        maintenanceInterval,
+        Math.max(MAX_HEAP_BYTES / 8, MAX_HEAP_BYTES / 2 - indexCacheBytes));
   }
 
   /** Returns the production settings for a buffer of {@code bufferBytes}. */

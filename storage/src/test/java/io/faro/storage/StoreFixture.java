@@ -44,6 +44,7 @@ abstract class StoreFixture {
   List<Path> directories;
   BlockStore store;
   long bufferBytes = 1 << 20;
+  long metadataBytes = 1L << 30;
   int runBytes = 64 << 10;
   long runsPerSegment = 4;
   Duration maxDirtyAge = Duration.ofHours(1);
@@ -83,7 +84,8 @@ abstract class StoreFixture {
             Duration.ofSeconds(20),
             checkpointInterval,
             diskTimeout,
-            Duration.ofMillis(5));
+            Duration.ofMillis(5),
+            metadataBytes);
     BlockStore.Listener listener =
         new BlockStore.Listener() {
           @Override

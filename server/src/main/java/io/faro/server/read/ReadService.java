@@ -19,6 +19,7 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
 import io.faro.storage.ReadControl;
+import io.faro.transport.auth.Role;
 import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
@@ -79,8 +80,11 @@ public final class ReadService {
             AttemptSet.decode(request.getAttempts().asReadOnlyByteBuffer()),
             request.getMaxInlineBytes(),
             request.getCursor());
+    // A peer lists blocks to count them as copies.
+    boolean safeCopiesOnly = call.getSession().getPrincipal().role() == Role.CLUSTER;
     ReadControl control =
-        new ReadControl(request.getFailOnStall(), request.getMemoryOnly(), call::isCancelled);
+        new ReadControl(
+            request.getFailOnStall(), request.getMemoryOnly(), safeCopiesOnly, call::isCancelled);
     if (request.getFlush() && !ApplicationTable.isFromApplication(call)) {
       trackRead(
           call,

@@ -7,4 +7,5 @@ import java.util.TreeMap;
 public final class ApplicationEntry {
   final Map<Integer, Shuffle> shuffles = new TreeMap<>();
   public long dirtyBytes;
+  long heapBytes;
 }

@@ -26,6 +26,7 @@ public final class Catalog {
   private final StoreContext context;
   private final Consumer<Run> deletionHandler;
   private final Map<Long, ApplicationEntry> applications = new TreeMap<>();
+  private final HeapBudget heapBudget;
   private long nextRunId = 1;
   private long version;
   private long storedBytes;
@@ -34,6 +35,7 @@ public final class Catalog {
   public Catalog(StoreContext context, Consumer<Run> deletionHandler) {
     this.context = context;
     this.deletionHandler = deletionHandler;
+    this.heapBudget = new HeapBudget(context.settings.metadataBytes());
   }
 
   public long getStoredBytes() {
@@ -45,6 +47,13 @@ public final class Catalog {
     return application == null ? 0 : application.dirtyBytes;
   }
 
+  /** Throws unless the application may take {@code addedBytes} more of the {@link HeapBudget}. */
+  public void checkGrowth(long applicationId, long addedBytes) {
+    ApplicationEntry application = applications.get(applicationId);
+    heapBudget.checkGrowth(
+        applicationId, application == null ? 0 : application.heapBytes, addedBytes);
+  }
+
   public @Nullable Shuffle findShuffle(ShuffleKey key) {
     ApplicationEntry application = applications.get(key.applicationId());
     return application == null ? null : application.shuffles.get(key.shuffleId());
@@ -54,11 +63,20 @@ public final class Catalog {
     ApplicationEntry application =
         applications.computeIfAbsent(key.applicationId(), id -> new ApplicationEntry());
     return application.shuffles.computeIfAbsent(
-        key.shuffleId(), id -> new Shuffle(application, key));
+        key.shuffleId(),
+        id -> {
+          heapBudget.charge(application, HeapBudget.SHUFFLE_BYTES);
+          return new Shuffle(application, key);
+        });
   }
 
   public Group getOrCreateGroup(Shuffle shuffle, GroupPlacement placement) {
-    return shuffle.groups.computeIfAbsent(placement, key -> new Group(shuffle, placement));
+    return shuffle.groups.computeIfAbsent(
+        placement,
+        key -> {
+          heapBudget.charge(shuffle.application, HeapBudget.GROUP_BYTES);
+          return new Group(shuffle, placement);
+        });
   }
 
   public long allocateRunId() {
@@ -73,6 +91,7 @@ public final class Catalog {
   public Run addRun(long runId, Group group, RunSummary summary) {
     Run run = new Run(runId, group, summary);
     group.add(run);
+    heapBudget.charge(group.shuffle.application, HeapBudget.RUN_BYTES);
     group.shuffle.maxRunId = Math.max(group.shuffle.maxRunId, runId);
     addStoredBytes(group, summary.dataBytes());
     return run;
@@ -104,18 +123,14 @@ public final class Catalog {
     ApplicationEntry application = applications.remove(applicationId);
     if (application != null) {
       application.shuffles.values().forEach(shuffle -> deleteRuns(shuffle, Long.MAX_VALUE));
+      heapBudget.charge(application, -application.heapBytes);
     }
   }
 
   /** Forgets {@code runs} without a watermark, so that repair or recovery can add them again. */
   public void removeRuns(List<Run> runs) {
     runs.forEach(this::deleteRun);
-    for (Group group : runs.stream().map(Run::getGroup).distinct().toList()) {
-      group.removeDeletedRuns();
-      if (group.getRuns().isEmpty()) {
-        group.shuffle.groups.remove(group.placement);
-      }
-    }
+    runs.stream().map(run -> run.getGroup().shuffle).distinct().forEach(this::removeDeletedRuns);
   }
 
   public void clearSingleCopy(StoredGroup snapshot) {
@@ -128,6 +143,7 @@ public final class Catalog {
   public void expireWatermarks() {
     long nowNanos = context.platform.getNanoTime();
     for (ApplicationEntry application : applications.values()) {
+      int shuffleCount = application.shuffles.size();
       application
           .shuffles
           .values()
@@ -135,6 +151,9 @@ public final class Catalog {
               shuffle ->
                   shuffle.groups.isEmpty()
                       && nowNanos - shuffle.lastDeletionNanos > WATERMARK_RETENTION.toNanos());
+      heapBudget.charge(
+          application,
+          (long) HeapBudget.SHUFFLE_BYTES * (application.shuffles.size() - shuffleCount));
     }
     applications.values().removeIf(application -> application.shuffles.isEmpty());
   }
@@ -185,14 +204,21 @@ public final class Catalog {
         deleteRun(run);
       }
     }
+    removeDeletedRuns(shuffle);
+  }
+
+  private void removeDeletedRuns(Shuffle shuffle) {
+    int groupCount = shuffle.groups.size();
     shuffle.groups.values().forEach(Group::removeDeletedRuns);
     shuffle.groups.values().removeIf(group -> group.getRuns().isEmpty());
+    heapBudget.charge(
+        shuffle.application, (long) HeapBudget.GROUP_BYTES * (shuffle.groups.size() - groupCount));
   }
 
   private void deleteRun(Run run) {
     Group group = run.getGroup();
     run.markDeleted();
-
+    heapBudget.charge(group.shuffle.application, -HeapBudget.RUN_BYTES);
     addStoredBytes(group, -run.getSummary().dataBytes());
     if (run.getSegment() != null) {
       run.getSegment().remove(run);

@@ -101,7 +101,7 @@ final class DirectoryIdentity {
         copyCurrent = false;
         io.delete(directory.resolve(FileNames.IDENTITY_COPY));
       }
-      io.replaceFile(FileNames.IDENTITY, identity.encode());
+      io.replaceFile(FileNames.IDENTITY, file -> file.write(identity.encode(), 0));
       foundDiskId = identity.diskId();
       stored = identity;
     }
@@ -112,7 +112,7 @@ final class DirectoryIdentity {
 
   private boolean tryWriteCopy(IdentityFile identity) {
     try {
-      io.replaceFile(FileNames.IDENTITY_COPY, identity.encode());
+      io.replaceFile(FileNames.IDENTITY_COPY, file -> file.write(identity.encode(), 0));
       return true;
     } catch (IOException e) {
       // The disk's failure handler has recorded the error.

@@ -190,9 +190,14 @@ public final class Disk {
    * otherwise never free space on a full disk, and compaction leaves a quarter to checkpoints.
    */
   public long getWritableBytes(WriteKind kind, boolean useWholeReserve) {
+    // A larger buffer-size raises the reserve of a disk that is already full.
     long keptBytes =
-        useWholeReserve ? 0 : getReserveBytes(space) / (kind == WriteKind.RELOCATION ? 4 : 2);
-    return isWritable() ? Math.max(0, space.freeBytes() - keptBytes) - writingBytes : 0;
+        kind == WriteKind.RELOCATION
+            ? Math.min(getReserveBytes(space), LARGE_DISK_RESERVE_BYTES) / 4
+            : getReserveBytes(space) / 2;
+    return isWritable()
+        ? Math.max(0, space.freeBytes() - (useWholeReserve ? 0 : keptBytes)) - writingBytes
+        : 0;
   }
 
   /** Returns the length from which a segment takes no more batches. */

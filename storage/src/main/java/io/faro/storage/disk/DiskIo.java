@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 public final class DiskIo {
   static final int READ_THREADS = 8;
 
+  /** A longer file is corrupt, and fails its checksum when it is read in part. */
+  private static final int MAX_SMALL_FILE_BYTES = 1 << 20;
+
   /** Work that blocks on the disk. */
   public interface Operation<T> {
     T run() throws IOException;
@@ -36,6 +39,11 @@ public final class DiskIo {
   /** An operation without a result. */
   public interface Action {
     void run() throws IOException;
+  }
+
+  /** Writes the content of a new file. */
+  public interface ContentWriter {
+    void writeTo(OpenFile file) throws IOException;
   }
 
   /**
@@ -224,10 +232,11 @@ public final class DiskIo {
     run(true, () -> files.syncDirectory(directory));
   }
 
-  /** Returns the content of the file {@code name}, or null if it does not exist. */
+  /** Returns the content of the small file {@code name}, or null if it does not exist. */
   public @Nullable ByteBuffer readFile(String name) throws IOException {
     try (OpenFile file = open(directory.resolve(name), Mode.READ)) {
-      ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), 1 << 30));
+      ByteBuffer content =
+          ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_SMALL_FILE_BYTES));
       file.read(content, 0);
       return content.flip();
     } catch (NoSuchFileException e) {
@@ -236,11 +245,11 @@ public final class DiskIo {
   }
 
   /** Replaces the file {@code name} atomically and durably. */
-  public void replaceFile(String name, ByteBuffer content) throws IOException {
+  public void replaceFile(String name, ContentWriter writer) throws IOException {
     Path temporary = directory.resolve(name + ".tmp");
     delete(temporary);
     try (OpenFile file = open(temporary, Mode.WRITE)) {
-      file.write(content, 0);
+      writer.writeTo(file);
       file.sync();
     }
     run(true, () -> files.rename(temporary, directory.resolve(name)));

@@ -16,8 +16,8 @@ public final class Formats {
   public static final int VERSION = 1;
 
   static final int PREFIX_BYTES = 9;
-  private static final int CHECKSUM_OFFSET = 4;
-  private static final int VERSION_OFFSET = 8;
+  static final int CHECKSUM_OFFSET = 4;
+  static final int VERSION_OFFSET = 8;
 
   private Formats() {}
 
@@ -38,20 +38,33 @@ public final class Formats {
   /** Checks the prefix of {@code buffer} and applies {@code decoder} to the body. */
   static <T> T decode(ByteBuffer buffer, int magic, int salt, Function<ByteBuffer, T> decoder)
       throws CorruptDataException {
-    if (buffer.limit() < PREFIX_BYTES || buffer.getInt(0) != magic) {
-      throw new CorruptDataException("wrong magic number");
-    }
-    if (buffer.getInt(CHECKSUM_OFFSET) != (computeSealChecksum(buffer) ^ salt)) {
-      throw new CorruptDataException("checksum mismatch");
-    }
-    if (buffer.get(VERSION_OFFSET) != VERSION) {
-      throw new UnsupportedFormatException(buffer.get(VERSION_OFFSET));
-    }
+    checkMagic(buffer, magic);
+    checkSeal(buffer, computeSealChecksum(buffer) ^ salt);
     try {
       return decoder.apply(buffer.slice(PREFIX_BYTES, buffer.limit() - PREFIX_BYTES));
     } catch (BufferUnderflowException | IllegalArgumentException e) {
-      throw new CorruptDataException("malformed content: " + e, e);
+      throw newMalformedException(e);
     }
+  }
+
+  static void checkMagic(ByteBuffer prefix, int magic) throws CorruptDataException {
+    if (prefix.limit() < PREFIX_BYTES || prefix.getInt(0) != magic) {
+      throw new CorruptDataException("wrong magic number");
+    }
+  }
+
+  /** Checks the checksum and then the version, which only a valid checksum makes credible. */
+  static void checkSeal(ByteBuffer prefix, int actualChecksum) throws CorruptDataException {
+    if (prefix.getInt(CHECKSUM_OFFSET) != actualChecksum) {
+      throw new CorruptDataException("checksum mismatch");
+    }
+    if (prefix.get(VERSION_OFFSET) != VERSION) {
+      throw new UnsupportedFormatException(prefix.get(VERSION_OFFSET));
+    }
+  }
+
+  static CorruptDataException newMalformedException(RuntimeException cause) {
+    return new CorruptDataException("malformed content: " + cause, cause);
   }
 
   static <T> List<T> getList(ByteBuffer buffer, Function<ByteBuffer, T> elementDecoder) {

@@ -84,8 +84,14 @@ public record RunDescriptor(
       ByteBuffer buffer, Map<ByteBuffer, GroupPlacement> placements) {
     int start = buffer.position();
     buffer.position(start + PLACEMENT_BYTES);
-    return placements.computeIfAbsent(
-        buffer.slice(start, PLACEMENT_BYTES), encoded -> decodePlacement(encoded.duplicate()));
+    ByteBuffer encoded = buffer.slice(start, PLACEMENT_BYTES);
+    GroupPlacement placement = placements.get(encoded);
+    if (placement == null) {
+      placement = decodePlacement(encoded.duplicate());
+      // The key is a copy, because the caller reuses its buffer.
+      placements.put(ByteBuffer.allocate(PLACEMENT_BYTES).put(encoded).flip(), placement);
+    }
+    return placement;
   }
 
   private static GroupPlacement decodePlacement(ByteBuffer buffer) {

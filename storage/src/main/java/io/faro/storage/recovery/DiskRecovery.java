@@ -17,6 +17,7 @@ import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.format.Checkpoint.SegmentEntry;
+import io.faro.storage.format.CheckpointDecoder;
 import io.faro.storage.format.CorruptDataException;
 import io.faro.storage.format.FileNames;
 import io.faro.storage.format.RunDescriptor;
@@ -119,14 +120,14 @@ final class DiskRecovery {
   }
 
   private void readCheckpoint() {
-    try {
-      ByteBuffer content = disk.io.readFile(FileNames.CHECKPOINT);
-      if (content != null) {
-        checkpoint = Checkpoint.decode(content);
-        if (checkpoint.stoppedIncarnation() != 0) {
-          revokingHeader = Checkpoint.clearStoppedIncarnation(content);
-        }
+    try (OpenFile file = disk.io.open(disk.directory.resolve(FileNames.CHECKPOINT), Mode.READ)) {
+      CheckpointDecoder decoder = new CheckpointDecoder(file::read, file.getSize());
+      checkpoint = decoder.decode();
+      if (checkpoint.stoppedIncarnation() != 0) {
+        revokingHeader = decoder.getRevokingHeader();
       }
+    } catch (NoSuchFileException e) {
+      checkpoint = Checkpoint.EMPTY;
     } catch (IOException e) {
       problems.add("ignoring the checkpoint in " + disk.directory + ": " + e.getMessage());
     }

@@ -15,6 +15,7 @@ import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.CachePriority;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Group;
+import io.faro.storage.catalog.HeapBudget;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.Shuffle;
 import io.faro.storage.context.StoreContext;
@@ -25,6 +26,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stores pushes. It verifies the blocks, takes space in the groups' open runs under the store lock,
@@ -69,7 +71,8 @@ public final class Appender {
     List<Source> sources = verifySlices(applicationId, slices, blocks);
     buffer.getPool().preallocate(blocks.limit());
     List<Copy> copies = new ArrayList<>(sources.size());
-    AppendResult result = context.lock.call(() -> allocateCopies(sources, sync, copies));
+    AppendResult result =
+        context.lock.call(() -> allocateCopies(applicationId, sources, sync, copies));
     for (Copy copy : copies) {
       Source source = copy.source;
       copy.memory.bytes.write(copy.memoryOffset, blocks, source.offset, source.summary.dataBytes());
@@ -83,7 +86,8 @@ public final class Appender {
     return result;
   }
 
-  private AppendResult allocateCopies(List<Source> sources, boolean sync, List<Copy> copies) {
+  private AppendResult allocateCopies(
+      long applicationId, List<Source> sources, boolean sync, List<Copy> copies) {
     if (!checkpointer.allowsAppends()) {
       throw new StorageException("the store is stopped");
     }
@@ -92,9 +96,12 @@ public final class Appender {
       throw new StorageException("every writable data directory has a stalled operation");
     }
     long pageBytes = 0;
+    long heapBytes = 0;
     for (Source source : sources) {
       pageBytes += buffer.getPool().roundUp(source.summary.dataBytes());
+      heapBytes += computeHeapBytes(source, sync);
     }
+    catalog.checkGrowth(applicationId, heapBytes);
     buffer.prepareAppend(pageBytes);
     List<SliceResult> results = new ArrayList<>(sources.size());
     List<Run> syncRuns = new ArrayList<>();
@@ -123,13 +130,35 @@ public final class Appender {
         () -> context.lock.run(() -> syncRuns.forEach(flusher::prioritizeSync)));
   }
 
+  /** Returns the heap of the shuffle, group and run that {@code source} would create. */
+  private int computeHeapBytes(Source source, boolean sync) {
+    Shuffle shuffle = catalog.findShuffle(source.shuffle);
+    Group group = shuffle == null ? null : shuffle.groups.get(source.placement);
+    if (group == null) {
+      return (shuffle == null ? HeapBudget.SHUFFLE_BYTES : 0)
+          + HeapBudget.GROUP_BYTES
+          + HeapBudget.RUN_BYTES;
+    }
+    Run run = findOpenRun(group, sync);
+    return run != null && canGrow(run, source) ? 0 : HeapBudget.RUN_BYTES;
+  }
+
+  private static @Nullable Run findOpenRun(Group group, boolean sync) {
+    Run run = sync ? group.lastSyncRun : group.lastRun;
+    return run != null && run.isOpen() ? run : null;
+  }
+
+  private boolean canGrow(Run run, Source source) {
+    return run.getSummary().dataBytes() < context.settings.runBytes()
+        && isPrimary(run.getCacheEntry().priority) == isPrimary(source.priority)
+        && run.getSummary().blockCount() + source.summary.blockCount() <= RunSummary.MAX_BLOCKS;
+  }
+
   private Run addToRun(Group group, Source source, boolean sync) {
     RunSummary summary = source.summary;
-    Run run = sync ? group.lastSyncRun : group.lastRun;
-    if (run != null && run.isOpen()) {
-      if (run.getSummary().dataBytes() < context.settings.runBytes()
-          && isPrimary(run.getCacheEntry().priority) == isPrimary(source.priority)
-          && run.getSummary().blockCount() + summary.blockCount() <= RunSummary.MAX_BLOCKS) {
+    Run run = findOpenRun(group, sync);
+    if (run != null) {
+      if (canGrow(run, source)) {
         catalog.growRun(run, summary);
         return run;
       }

@@ -167,12 +167,23 @@ public final class Checkpointer {
       writes.add(
           disk.io.submitMaintenanceTask(
               () -> {
-                CheckpointEncoder encoder =
-                    new CheckpointEncoder(
-                        writtenSequence, stoppedIncarnation, diskIds, watermarks, listed.size());
-                listed.forEach(segment -> encoder.addSegment(readEntry(segment)));
                 disk.checkMounted();
-                disk.io.replaceFile(FileNames.CHECKPOINT, encoder.finish(damagedRuns));
+                disk.io.replaceFile(
+                    FileNames.CHECKPOINT,
+                    file -> {
+                      CheckpointEncoder encoder =
+                          new CheckpointEncoder(
+                              file::write,
+                              writtenSequence,
+                              stoppedIncarnation,
+                              diskIds,
+                              watermarks,
+                              listed.size());
+                      for (Segment segment : listed) {
+                        encoder.addSegment(readEntry(segment));
+                      }
+                      encoder.finish(damagedRuns);
+                    });
                 disk.checkMounted();
               }));
     }

@@ -6,6 +6,7 @@ import io.faro.core.Checksums;
 import io.faro.core.Durability;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -34,12 +35,12 @@ class FormatFuzzTest {
           11);
 
   interface Decoder {
-    Object decode(ByteBuffer encoded) throws CorruptDataException;
+    Object decode(ByteBuffer encoded) throws IOException;
   }
 
   record Format(Object value, ByteBuffer encoded, Decoder decoder) {}
 
-  static Stream<Format> listFormats() {
+  static Stream<Format> listFormats() throws IOException {
     StoredRun stored = new StoredRun(4096, RUN, BitSet.valueOf(new long[] {5, 1}));
     Checkpoint checkpoint =
         new Checkpoint(
@@ -59,14 +60,14 @@ class FormatFuzzTest {
                 new IdentityFile.DiskEntry(4, "/数据", true, IdentityFile.DrainState.DRAINED, "/")));
     RecordHeader header = new RecordHeader(8192, RUN, true);
     return Stream.of(
-        new Format(checkpoint, checkpoint.encode(), Checkpoint::decode),
+        new Format(checkpoint, CheckpointTest.encode(checkpoint), CheckpointTest::decode),
         new Format(identity, identity.encode(), IdentityFile::decode),
         new Format(header, header.encode(1, 8), encoded -> RecordHeader.decode(encoded, 1, 8)));
   }
 
   @ParameterizedTest(name = "format {index}")
   @MethodSource("listFormats")
-  void decodesOrRejectsMutations(Format format) throws CorruptDataException {
+  void decodesOrRejectsMutations(Format format) throws IOException {
     ByteBuffer original = format.encoded;
     assertThat(format.decoder.decode(original)).isEqualTo(format.value);
     int salt = original.getInt(4) ^ Checksums.computeCrc32c(original, 8, original.limit() - 8);
