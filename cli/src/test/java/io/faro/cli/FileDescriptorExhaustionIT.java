@@ -25,6 +25,7 @@ import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -146,6 +147,29 @@ class FileDescriptorExhaustionIT {
       assertThat(runAdmin(cluster, "app list").assertSuccess().output()).contains("old");
       application.verifyShuffle(shuffle);
     }
+    try (TestApplication application = new TestApplication(cluster.getClientProperties(), "new")) {
+      application.verifyShuffle(application.writeShuffle());
+    }
+  }
+
+  @Test
+  void coordinatorJoinsAfterItCouldNotSaveItsIdentity() throws Exception {
+    Programs.findOrSkip("prlimit");
+    cluster = LocalCluster.start(Clusters.createSpec(directory).serverCount(2).build());
+    LocalNode added = cluster.addCoordinator();
+    awaitLogMessage(added, "is listening");
+    // This directory fails the join until the leader has connected and no descriptor is free.
+    Path obstacle = Files.createDirectory(added.getDataDirectories().get(0).resolve("identity"));
+    String addition = "coordinator add " + added.getAddress();
+    runAdmin(cluster, addition + " --timeout 1s");
+    awaitLogMessage(added, "Cannot join");
+    exhaustDescriptors(List.of(added));
+    awaitLogMessage(added, "Cannot join.*" + CAUSE);
+    Files.delete(obstacle);
+    restoreDescriptors(List.of(added));
+
+    runAdmin(cluster, addition).assertSuccess();
+    runAdmin(cluster, "coordinator transfer-leader " + added.getAddress()).assertSuccess();
     try (TestApplication application = new TestApplication(cluster.getClientProperties(), "new")) {
       application.verifyShuffle(application.writeShuffle());
     }

@@ -262,10 +262,15 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
                   processState.getAddress())
               .build();
       LOG.info("Joining Raft group {} as peer {}", identity.getGroupId(), identity.getPeerId());
-      directory.writeIdentity(identity);
-      RaftMember started = new RaftMember(directory, identity, monitor::call);
-      started.getGate().offerFloor(VoteGate.EMPTY_POSITION);
-      member = started;
+      try {
+        directory.writeIdentity(identity);
+        RaftMember started = new RaftMember(directory, identity, monitor::call);
+        started.getGate().offerFloor(VoteGate.EMPTY_POSITION);
+        member = started;
+      } catch (IOException e) {
+        LOG.warn("Cannot join the Raft group, which the leader retries: {}", e.toString());
+        throw e;
+      }
     }
     return Empty.getDefaultInstance();
   }

@@ -12,11 +12,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,99 @@ class DamagedStorageTest {
     assertThatThrownBy(() -> openMember().close()).hasMessageContaining("no readable snapshot");
     assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
         .hasMessageContaining("no readable snapshot");
+  }
+
+  @Test
+  void corruptLengthBeforeValidEntriesIsRefused() throws Exception {
+    appendBatches(3);
+    Path segment = findFile("log_inprogress_.*");
+    byte[] content = Files.readAllBytes(segment);
+    // The first entry now declares an end beyond the last one.
+    content[8] |= (byte) 0x80;
+    Files.write(segment, content);
+
+    assertThatThrownBy(() -> appendBatches(0)).hasMessageContaining("other data follows it");
+  }
+
+  @Test
+  void laterSectorOfATornEntryIsDroppedAtStart() throws Exception {
+    appendBatches(3);
+    byte[] tornEntry = new byte[4_096];
+    Arrays.fill(tornEntry, 1_024, 2_048, (byte) 7);
+    Files.write(findFile("log_inprogress_.*"), tornEntry, StandardOpenOption.APPEND);
+
+    assertThat(appendBatches(1)).isEqualTo(4);
+  }
+
+  @Test
+  void validEntryAfterAnUnwrittenSectorIsTornOnlyWithPeers() throws Exception {
+    appendBatches(3);
+    Path segment = findFile("log_inprogress_.*");
+    byte[] content = Files.readAllBytes(segment);
+    Files.write(segment, new byte[1_024], StandardOpenOption.APPEND);
+    Files.write(segment, Arrays.copyOfRange(content, 8, content.length), StandardOpenOption.APPEND);
+
+    new OpenSegment(segment).checkTailIsTorn(true);
+    assertThatThrownBy(() -> appendBatches(0)).hasMessageContaining("other data follows it");
+  }
+
+  @Test
+  void logThatEndsBeforeItsSnapshotIsContinued() throws Exception {
+    appendBatches(3);
+    Path segment = findFile("log_inprogress_.*");
+    byte[] content = Files.readAllBytes(segment);
+    content[content.length - 6] ^= 1;
+    Files.write(segment, content);
+
+    assertThat(appendBatches(1)).isEqualTo(4);
+    assertThat(appendBatches(1)).isEqualTo(5);
+  }
+
+  @Test
+  void snapshotsThatAnInstallationMovedAwayAreRestored() throws Exception {
+    appendBatches(3);
+    appendBatches(3);
+    Files.delete(findFile("log_0-.*"));
+    Files.move(findFile("sm"), findFile("sm").resolveSibling("sm.tmp20270101-000000_000"));
+
+    assertThat(appendBatches(1)).isEqualTo(7);
+  }
+
+  @Test
+  void otherUsersCannotReadTheLog() throws Exception {
+    appendBatches(1);
+    Path raftDirectory = findFile("raft-[0-9a-f]{16}");
+    Files.setPosixFilePermissions(raftDirectory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    appendBatches(1);
+
+    assertThat(Files.getPosixFilePermissions(raftDirectory))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @Test
+  void hungLogWriteIsAFailure() throws Exception {
+    CompletableFuture<Boolean> diskReturned = new CompletableFuture<>();
+    // Ratis runs this hook on the thread that writes the log.
+    String hookName = "SegmentedRaftLogWorker.runWorker";
+    CodeInjectionForTesting.put(hookName, (localId, remoteId, arguments) -> diskReturned.join());
+    try (RaftMember member = openMember()) {
+      member.getGate().offerFloor(VoteGate.EMPTY_POSITION);
+      RaftFailureDetector detector = new RaftFailureDetector();
+      try {
+        await()
+            .atMost(Duration.ofSeconds(30))
+            .until(() -> member.getPosition().getLastLogTerm() > 0);
+        assertThat(
+                Stream.generate(() -> detector.pollFailure(member))
+                    .limit(301)
+                    .flatMap(Optional::stream))
+            .singleElement()
+            .satisfies(failure -> assertThat(failure).hasMessageContaining("Raft log hangs"));
+      } finally {
+        CodeInjectionForTesting.remove(hookName);
+        diskReturned.complete(true);
+      }
+    }
   }
 
   /** Leads for one term, and returns the number of batches in the state. */

@@ -3,6 +3,7 @@ package io.faro.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.faro.coordinator.proto.ChangeBatch;
 import io.faro.coordinator.proto.PeerIdentity;
 import io.faro.coordinator.proto.RaftMessage;
 import io.faro.core.Address;
@@ -21,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -90,6 +92,29 @@ class IsolatedLeaderTest {
 
     waitUntil(() -> leader.getLeaderTerm() == 0);
     waitUntil(() -> new RaftFailureDetector().pollFailure(leader).isPresent());
+  }
+
+  /** The new leader's log then starts exactly at the first entry that the former one lacks. */
+  @Test
+  void formerLeaderCatchesUpAfterTheLogWasPurged() {
+    RaftMember formerLeader = leader;
+    isolateLeader();
+    waitUntil(() -> findLeader().isPresent());
+    waitUntil(
+        () -> {
+          leader = findLeader().orElse(leader);
+          CompletableFuture.allOf(
+                  Stream.generate(() -> leader.append(ChangeBatch.getDefaultInstance()))
+                      .limit(500)
+                      .toArray(CompletableFuture[]::new))
+              .exceptionally(failure -> null)
+              .get();
+          return leader.getStateMachine().getLatestSnapshot() != null;
+        });
+    long expectedIndex = leader.getInfo().getLastAppliedIndex();
+    isolatedAddress = "";
+
+    waitUntil(() -> formerLeader.getInfo().getLastAppliedIndex() >= expectedIndex);
   }
 
   private void startMember(DataDirectory data, PeerIdentity identity) throws IOException {

@@ -39,6 +39,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -236,6 +237,26 @@ class RpcTest {
     assertFails(
         client.call(Methods.GET_PHASE, Empty.getDefaultInstance(), Duration.ofMillis(200)),
         ErrorCode.ERROR_CODE_UNAVAILABLE);
+  }
+
+  @Test
+  void coordinatorClientFailsOnlyIfMostCoordinatorsRefuseItsCredential() throws IOException {
+    KeyRing otherKeyRing = KeyRing.generate(platform.getRandom());
+    Address staleAddress =
+        new RpcServer(platform, network, () -> otherKeyRing, new RpcService()).listen(ANY_PORT);
+    Function<KeyRing, CompletableFuture<?>> callWithKey =
+        issuer ->
+            new CoordinatorClient(
+                    newClient(issuer.issue(APPLICATION)),
+                    platform.newEventLoop("test"),
+                    List.of(staleAddress, address),
+                    Notification.Listener.NONE)
+                .call(Methods.GET_PHASE, Empty.getDefaultInstance(), TIMEOUT);
+
+    callWithKey.apply(keyRing.get()).join();
+    assertFails(
+        callWithKey.apply(KeyRing.generate(platform.getRandom())),
+        ErrorCode.ERROR_CODE_UNAUTHENTICATED);
   }
 
   private static PayloadReceiver admitEcho(Call<PushRequest, PushResponse> call, int length) {

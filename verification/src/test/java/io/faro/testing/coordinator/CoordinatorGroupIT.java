@@ -17,6 +17,11 @@ import io.faro.core.config.Configuration;
 import io.faro.testing.harness.Nodes;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Methods;
+import io.faro.transport.auth.Credential;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.net.Tls;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.proto.CoordinatorState;
@@ -175,9 +180,7 @@ class CoordinatorGroupIT {
     assertNoLeaderIsElected();
 
     Nodes.killAndHold(survivor);
-    CoordinatorProcess.recover(
-        Configuration.parse(
-            PropertiesFiles.read(survivor.getConfigurationFile()), CoordinatorOptions.ALL));
+    recover(survivor);
     survivor.release();
     waitForGroup(3);
     assertNoApplicationIsLost();
@@ -202,6 +205,92 @@ class CoordinatorGroupIT {
     registerApplications();
     assertNoApplicationIsLost();
     assertThat(removed.getStartCount()).isEqualTo(1);
+  }
+
+  @Test
+  void removedCoordinatorNamesTheLeaderBeforeItExits() throws Exception {
+    LocalNode removed = leader;
+    try (AdminClient oldDriver =
+        new AdminClient(
+            List.of(removed.getAddress()), this::issueCredential, Tls.DISABLED, TIMEOUT)) {
+      // These lengthen the renewal interval, and with it the time until the exit, to 15 s.
+      IntStream.range(0, 2_500).parallel().forEach(index -> registerApplication());
+      admin.call(AdminMethods.REMOVE_COORDINATOR, newRequest(removed));
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(() -> assertThat(removed.getLogFile()).content().contains("was removed"));
+
+      assertThat(oldDriver.getStatus().getCoordinatorsCount()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void absentCoordinatorRejoinsUnderALeaderThatWasAddedMeanwhile() throws Exception {
+    LocalNode absent = firstFollower;
+    // The silence ends the others' watch of it.
+    Nodes.sendSignal(absent, "STOP");
+    LocalNode added = cluster.addCoordinator();
+    admin.call(AdminMethods.ADD_COORDINATOR, newRequest(added));
+    admin.call(AdminMethods.REMOVE_COORDINATOR, newRequest(secondFollower));
+    transferLeadership(added);
+    await().atMost(TIMEOUT).until(() -> secondFollower.getPid().isEmpty());
+    Nodes.kill(absent);
+
+    waitForGroup(3);
+    assertNoApplicationIsLost();
+  }
+
+  @Test
+  void coordinatorWhoseDiskHangsExitsAndCatchesUp() throws Exception {
+    LocalNode faulty = firstFollower;
+    // Opening a named pipe blocks, and Ratis writes each new term to this file.
+    Path pipe = findFile(faulty, "raft-meta").resolveSibling("raft-meta.tmp");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Nodes.kill(leader);
+    await().atMost(TIMEOUT.multipliedBy(2)).until(() -> faulty.getStartCount() > 1);
+    Nodes.killAndHold(faulty);
+    Files.deleteIfExists(pipe);
+    faulty.release();
+
+    waitForGroup(3);
+    assertNoApplicationIsLost();
+  }
+
+  @Test
+  void logWithoutAConfigurationCanStillBeRecovered() throws Exception {
+    LocalNode survivor = leader;
+    // A planned stop writes the snapshot that replaces the log.
+    survivor.hold();
+    Nodes.terminate(survivor);
+    cluster.getCoordinators().forEach(Nodes::killAndHold);
+    Files.delete(findFile(survivor, "raft-meta.conf"));
+    try (Stream<Path> paths = Files.list(findFile(survivor, "current"))) {
+      for (Path segment :
+          paths.filter(path -> path.getFileName().toString().startsWith("log_")).toList()) {
+        Files.delete(segment);
+      }
+    }
+    survivor.release();
+    waitForRefusal(survivor, "waits for a leader");
+    Nodes.killAndHold(survivor);
+
+    assertThat(recover(survivor)).contains("10 applications");
+  }
+
+  private Credential issueCredential() {
+    return KeyRing.load(cluster.getDirectory().getClusterKeyFile()).issue(Principal.of(Role.ADMIN));
+  }
+
+  private static String recover(LocalNode node) throws IOException {
+    return CoordinatorProcess.recover(
+        Configuration.parse(
+            PropertiesFiles.read(node.getConfigurationFile()), CoordinatorOptions.ALL));
+  }
+
+  private static Path findFile(LocalNode node, String name) throws IOException {
+    try (Stream<Path> paths = Files.walk(getDataDirectory(node))) {
+      return paths.filter(path -> path.endsWith(name)).findFirst().orElseThrow();
+    }
   }
 
   /** Waits until every member is ready, and records their roles. */

@@ -52,6 +52,14 @@ public record ApplicationRegistrar(
     }
   }
 
+  ApplicationRegistrar withAddresses(List<Address> currentAddresses) {
+    return new ApplicationRegistrar(context, currentAddresses, clientCredential, info, factory);
+  }
+
+  RpcClient newRpcClient(Supplier<Credential> credential) {
+    return new RpcClient(context.platform(), context.network(), credential);
+  }
+
   /** Registers a new application. The future fails with a {@link FaroException}. */
   public CompletableFuture<Application> register() {
     RandomGenerator random = context.platform().getRandom();
@@ -99,8 +107,7 @@ public record ApplicationRegistrar(
 
   private CoordinatorClient newCoordinatorClient(
       List<Address> orderedAddresses, Supplier<Credential> credential) {
-    RpcClient rpcClient = new RpcClient(context.platform(), context.network(), credential);
     return new CoordinatorClient(
-        rpcClient, context.loop(), orderedAddresses, Notification.Listener.NONE);
+        newRpcClient(credential), context.loop(), orderedAddresses, Notification.Listener.NONE);
   }
 }

@@ -119,7 +119,7 @@ public final class LeasedApplication implements Application {
         GroupPlanner.planGroups(
             spec, current.clusterMap(), current.lease().getServerLoads(), random),
         credential,
-        registrar.addresses(),
+        coordinators.getAddresses(),
         current.clusterMap().getVersion(),
         current.memberList());
   }
@@ -251,6 +251,8 @@ public final class LeasedApplication implements Application {
     }
     renewing = true;
     long startNanos = context.getNanos();
+    EventLoop.Timer lookupTimer =
+        context.loop().scheduleRepeating(renewInterval.multipliedBy(2), this::lookUpCoordinators);
     RenewLeaseRequest request =
         newRenewal()
             .addAllDeletions(
@@ -261,6 +263,7 @@ public final class LeasedApplication implements Application {
             Methods.RENEW_LEASE, request, context.settings().requestTimeout(), renewInterval),
         (lease, failure) -> {
           renewing = false;
+          lookupTimer.cancel();
           if (stopReason != null) {
             return;
           }
@@ -280,6 +283,14 @@ public final class LeasedApplication implements Application {
             scheduleRenewal(renewInterval);
           }
         });
+  }
+
+  /** Asks a server for the coordinators, because a renewal has no answer. */
+  private void lookUpCoordinators() {
+    context.runOnCompletion(
+        CoordinatorLookup.fetchAddresses(
+            registrar.newRpcClient(() -> credential), view.clusterMap().getMembers()),
+        (addresses, failure) -> coordinators.updateMembers(addresses));
   }
 
   private RenewLeaseRequest.Builder newRenewal() {
@@ -326,7 +337,7 @@ public final class LeasedApplication implements Application {
     if (successor == null || successor.isCompletedExceptionally()) {
       LOG.warn(
           "Registering again, because the lease of application {} has expired", getApplicationId());
-      successor = registrar.register();
+      successor = registrar.withAddresses(coordinators.getAddresses()).register();
     }
     return successor;
   }
@@ -348,6 +359,7 @@ public final class LeasedApplication implements Application {
   private void applyLease(RenewLeaseResponse lease, long requestNanos) {
     renewInterval =
         Duration.ofMillis(Math.max(MIN_RENEW_INTERVAL_MILLIS, lease.getRenewIntervalMillis()));
+    coordinators.updateMembers(lease.getCoordinatorAddressesList());
     // A lease lasts at least four intervals.
     nextLeaseCheckNanos = requestNanos + 3 * renewInterval.toNanos();
     ClusterMap clusterMap =
