@@ -2,6 +2,7 @@ package io.faro.cli;
 
 import static io.faro.cli.support.CommandResult.runAdmin;
 import static io.faro.cli.support.CommandResult.runProcess;
+import static io.faro.cli.support.CommandResult.startAdmin;
 import static io.faro.cli.support.Waits.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -29,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -161,13 +163,15 @@ class FileDescriptorExhaustionIT {
     // This directory fails the join until the leader has connected and no descriptor is free.
     Path obstacle = Files.createDirectory(added.getDataDirectories().get(0).resolve("identity"));
     String addition = "coordinator add " + added.getAddress();
-    runAdmin(cluster, addition + " --timeout 1s");
+    CompletableFuture<CommandResult> firstAddition = startAdmin(cluster, addition);
     awaitLogMessage(added, "Cannot join");
     exhaustDescriptors(List.of(added));
     awaitLogMessage(added, "Cannot join.*" + CAUSE);
     Files.delete(obstacle);
     restoreDescriptors(List.of(added));
 
+    // The first command may have timed out on a busy machine.
+    firstAddition.get();
     runAdmin(cluster, addition).assertSuccess();
     runAdmin(cluster, "coordinator transfer-leader " + added.getAddress()).assertSuccess();
     try (TestApplication application = new TestApplication(cluster.getClientProperties(), "new")) {

@@ -30,6 +30,7 @@ import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.ListApplicationsRequest;
+import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterApplicationResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
@@ -96,6 +97,11 @@ final class Leader {
             new Preflight(clock, state, membership, group, checker));
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
+    // A recovery drops the locks, from which this status is derived.
+    state.getServers().stream()
+        .filter(server -> server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_MAINTENANCE)
+        .toList()
+        .forEach(server -> membership.putServer(server.toBuilder()));
     fleetLoad = computeFleetLoad();
   }
 

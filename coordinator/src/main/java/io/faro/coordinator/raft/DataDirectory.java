@@ -7,6 +7,7 @@ import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -14,9 +15,12 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A coordinator's data directory, locked against other processes until it is closed. */
 final class DataDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String IDENTITY_FILE = "identity";
 
   private final Path path;
@@ -56,13 +60,20 @@ final class DataDirectory implements AutoCloseable {
 
   /** Replaces the identity atomically and durably. */
   void writeIdentity(PeerIdentity identity) throws IOException {
+    LocalFiles.writeDurably(path.resolve(IDENTITY_FILE), encodeIdentity(identity));
+  }
+
+  /** As {@link #writeIdentity}, for a command that root may run: the file keeps its owner. */
+  void replaceIdentity(PeerIdentity identity) throws IOException {
+    LocalFiles.replaceContent(path.resolve(IDENTITY_FILE), encodeIdentity(identity));
+  }
+
+  private static byte[] encodeIdentity(PeerIdentity identity) {
     byte[] message = identity.toByteArray();
-    byte[] content =
-        ByteBuffer.allocate(message.length + Integer.BYTES)
-            .put(message)
-            .putInt(Checksums.computeCrc32c(message, message.length))
-            .array();
-    LocalFiles.writeDurably(path.resolve(IDENTITY_FILE), content);
+    return ByteBuffer.allocate(message.length + Integer.BYTES)
+        .put(message)
+        .putInt(Checksums.computeCrc32c(message, message.length))
+        .array();
   }
 
   /** Each identity has its own Ratis storage, so a new one never reads an earlier one's log. */
@@ -80,7 +91,12 @@ final class DataDirectory implements AutoCloseable {
     Path raftDirectory = Files.createDirectories(getRaftDirectory(identity));
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(raftDirectory);
     if (permissions.retainAll(PosixFilePermissions.fromString("rwx------"))) {
-      Files.setPosixFilePermissions(raftDirectory, permissions);
+      try {
+        Files.setPosixFilePermissions(raftDirectory, permissions);
+      } catch (FileSystemException e) {
+        // A process that has access through its group does not own the directory.
+        LOG.warn("Other users may be able to read {}: {}", raftDirectory, e.toString());
+      }
     }
   }
 

@@ -63,7 +63,7 @@ public final class GroupBootstrap {
       }
       StateSnapshot recovered =
           InitialStates.recoverCluster(survivor, address, platform.getEpochMillis());
-      directory.writeIdentity(newFirstIdentity(platform, address, recovered));
+      directory.replaceIdentity(newFirstIdentity(platform, address, recovered));
       return ClusterState.fromSnapshot(recovered);
     }
   }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.faro.coordinator.proto.ClusterRecord;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,6 +114,21 @@ class RolledBackLogTest {
     cluster.runSeconds(6);
 
     assertThat(cluster.getStatus(laterServer).getServerId()).isGreaterThan(lostServer.serverId);
+  }
+
+  @Test
+  void serverWhoseLockARecoveryDropsIsActive() {
+    server.drainFailure = "the flush has not finished";
+    cluster.call(
+        leader ->
+            leader.locks.acquireLock(
+                AcquireLockRequest.newBuilder().addServers(server.name).build()));
+    assertThat(cluster.getStatus(server).getStatus())
+        .isEqualTo(MemberStatus.MEMBER_STATUS_MAINTENANCE);
+    cluster.log.recoverFrom(cluster.log.getCommittedState());
+    cluster.failOver();
+
+    assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_ACTIVE);
   }
 
   private void restore(StateSnapshot backup) {

@@ -2,6 +2,7 @@ package io.faro.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.faro.coordinator.state.ClusterState;
 import io.faro.core.Address;
@@ -71,6 +72,16 @@ class GroupBootstrapTest {
     Files.write(directory.resolve("identity"), content);
     assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
         .hasMessageContaining("is corrupt");
+  }
+
+  @Test
+  void recoveryByRootKeepsTheOwnerOfTheIdentity() throws IOException {
+    assumeTrue("root".equals(System.getProperty("user.name")), "changing an owner needs root");
+    createCluster();
+    Path identity = Files.setAttribute(directory.resolve("identity"), "unix:uid", 4_711);
+    GroupBootstrap.recoverCluster(platform, directory, ADDRESS);
+
+    assertThat(Files.getAttribute(identity, "unix:uid")).isEqualTo(4_711);
   }
 
   private void createCluster() throws IOException {
