@@ -1,6 +1,7 @@
 package io.faro.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.cli.support.Certificates;
 import io.faro.core.Address;
@@ -13,6 +14,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.OpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -42,6 +44,33 @@ class TlsTest {
   void connectsToANodeWithAP521Key() throws Exception {
     Path identityFile = createIdentity("secp521r1");
     assertThat(connectClient(identityFile, identityFile, "127.0.0.1")).isEqualTo(CONNECTED);
+  }
+
+  @Test
+  void connectsAfterOneRefusalIfOnlyTheNodeHasAP521Key() throws Exception {
+    Path authorityFile = directory.resolve("authority.pem");
+    Certificates.generateAuthority(directory, "authority").writeIdentity(authorityFile);
+    Path identityFile = directory.resolve("node.pem");
+    Certificates.generate(directory, "node", "secp521r1")
+        .signWith(directory, "node", "authority")
+        .writeIdentity(identityFile);
+    Tls clientTls = Tls.forClient(Optional.of(authorityFile));
+
+    connectClient(identityFile, clientTls, "127.0.0.1", "");
+
+    assertThat(connectClient(identityFile, clientTls, "127.0.0.1", "")).isEqualTo(CONNECTED);
+  }
+
+  @Test
+  void refusesTheKeyOfAnotherCertificate() throws Exception {
+    Path file = directory.resolve("mixed.pem");
+    Files.writeString(
+        file,
+        Certificates.generate(directory, "new").certificatePem()
+            + Certificates.generate(directory, "old").keyPem());
+
+    assertThatThrownBy(() -> connectClient(file, file, "127.0.0.1"))
+        .hasMessageContaining("the key does not belong to the first certificate");
   }
 
   @Test
@@ -75,6 +104,11 @@ class TlsTest {
   /** Returns {@link #CONNECTED}, or the reason why the connection was closed. */
   private String connectClient(Path identityFile, Path trustFile, String host, String ipAddress)
       throws Exception {
+    return connectClient(identityFile, Tls.forClient(Optional.of(trustFile)), host, ipAddress);
+  }
+
+  private String connectClient(Path identityFile, Tls clientTls, String host, String ipAddress)
+      throws Exception {
     String identity = identityFile.toString();
     Configuration configuration =
         Configuration.parse(
@@ -84,7 +118,7 @@ class TlsTest {
                 "tls.key-file", identity),
             TlsOptions.ALL);
     try (NettyNetwork server = new NettyNetwork(1, Tls.forNode(configuration));
-        NettyNetwork client = new NettyNetwork(1, Tls.forClient(Optional.of(trustFile)))) {
+        NettyNetwork client = new NettyNetwork(1, clientTls)) {
       Address address =
           server
               .bind(

@@ -8,6 +8,7 @@ import io.faro.client.internal.read.MissingAttemptSearch;
 import io.faro.client.internal.read.PrefetchingReader;
 import io.faro.client.internal.read.ReadResources;
 import io.faro.client.internal.write.AttemptWriter;
+import io.faro.client.internal.write.WriteMemory;
 import io.faro.core.Address;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.config.Configuration;
@@ -39,6 +40,7 @@ public final class FaroClient implements AutoCloseable {
 
   private final ClientContext context;
   private final ReadResources readResources;
+  private final WriteMemory writeMemory;
 
   /** Application ids may repeat across clusters; credentials that are bound to them do not. */
   private final Map<Credential, ApplicationSession> sessionsByCredential = new LinkedHashMap<>();
@@ -62,19 +64,28 @@ public final class FaroClient implements AutoCloseable {
       EventLoop loop,
       ClientSettings settings,
       ClientListener listener) {
-    this(platform, network, loop, settings, listener, false);
+    this(
+        platform,
+        network,
+        loop,
+        settings,
+        listener,
+        new WriteMemory(settings.writeBufferBytes()),
+        false);
   }
 
-  private FaroClient(
+  FaroClient(
       Platform platform,
       Network network,
       EventLoop loop,
       ClientSettings settings,
       ClientListener listener,
+      WriteMemory writeMemory,
       boolean ownsThreads) {
     EventLoop guardedLoop = new GuardedEventLoop(loop, this::onTaskFailure);
     this.context = ClientContext.create(platform, network, guardedLoop, settings, listener);
     this.readResources = new ReadResources(settings);
+    this.writeMemory = writeMemory;
     this.ownsThreads = ownsThreads;
   }
 
@@ -89,7 +100,14 @@ public final class FaroClient implements AutoCloseable {
         new NettyNetwork(ioThreadCount, Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)));
     Platform platform = new SystemPlatform();
     EventLoop loop = platform.newEventLoop("client");
-    return new FaroClient(platform, network, loop, settings, new ClientListener() {}, true);
+    return new FaroClient(
+        platform,
+        network,
+        loop,
+        settings,
+        new ClientListener() {},
+        new WriteMemory(settings.writeBufferBytes()),
+        true);
   }
 
   /**
@@ -118,7 +136,8 @@ public final class FaroClient implements AutoCloseable {
     }
     ApplicationSession session = getSession(handle);
     AttemptWriter writer =
-        new AttemptWriter(session.getServers(), session.getPusher(), handle, attemptId);
+        new AttemptWriter(
+            session.getServers(), session.getPusher(), writeMemory, handle, attemptId);
     session.addUser(
         writer.getEndFuture(), reason -> writer.abort(String.valueOf(reason.getMessage())));
     return writer;

@@ -52,6 +52,20 @@ class LossProofTest extends ClientTestBase {
   }
 
   @Test
+  void readsABlockThatRepairRestoresOnTheServerThatOmittedIt() {
+    startCluster(3);
+    commitAttempt(0, 500);
+    getServer(2).stop();
+    getServer(1).isOmittedFromFetch = block -> BlockFormat.getPartition(block, 0) == 1;
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    getServer(1).isOmittedFromFetch = block -> false;
+
+    assertComplete(read, Duration.ofSeconds(5));
+  }
+
+  @Test
   void namesEveryAttemptThatIsLostDuringTheRead() {
     startCluster(1, Durability.DISK);
     ReadRequest.Builder request = ReadRequest.newBuilder();

@@ -2,12 +2,29 @@ package io.faro.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.Durability;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A client whose process is paused during a write or a read. */
 class PausedClientTest extends ClientTestBase {
+  @Test
+  void doesNotCountItsOwnPauseTowardsTheReadTimeout() {
+    startCluster(3, Durability.DISK);
+    commitAttempt(0, 12_000);
+    getServer(1).holdsReads = true;
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofMillis(100));
+
+    clientProcess.pause();
+    scheduler.runFor(Duration.ofSeconds(130));
+    getServer(1).releaseHeldAnswers();
+    clientProcess.resume();
+
+    assertComplete(read, Duration.ofSeconds(5));
+  }
+
   @Test
   void doesNotCountAnAcknowledgementThatHasWaitedDuringThePause() {
     startCluster(3);

@@ -3,7 +3,9 @@ package io.faro.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +29,32 @@ class ReadMemoryTest extends ClientTestBase {
     idleReads.forEach(RecordedRead::readToEnd);
     idleReads.forEach(read -> assertComplete(read, Duration.ofSeconds(5)));
     assertThat(client.getStatistics().maxReadWait()).isZero();
+  }
+
+  @Test
+  void aReadBeyondTheTotalGetsManySmallStreamsInEachBatch() {
+    List<Optional<BlockBatch>> heldBatches = new ArrayList<>();
+    startCluster(3);
+    commitAttempt(0, 12_000);
+    IntStream.range(0, 50)
+        .forEach(
+            index ->
+                client
+                    .newReader(handle, newRequest(0, 4))
+                    .readBatch()
+                    .thenAccept(heldBatches::add));
+    commits.clear();
+    IntStream.range(1, 21).forEach(attemptId -> commitAttempt(attemptId, 10));
+    RecordedRead read = new RecordedRead(client.newReader(handle, newRequest(0, 4)));
+
+    int batchCount = 0;
+    for (; !read.result.isDone(); batchCount++) {
+      await(read.readOneBatch(), SECOND);
+    }
+
+    assertComplete(read, Duration.ZERO);
+    assertThat(batchCount).isLessThan(10);
+    heldBatches.forEach(batch -> batch.orElseThrow().close());
   }
 
   @Test

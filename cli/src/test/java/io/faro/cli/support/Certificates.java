@@ -2,6 +2,7 @@ package io.faro.cli.support;
 
 import io.faro.transport.auth.SecretFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
@@ -18,7 +19,18 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
     return generate(directory, name, "secp256r1");
   }
 
+  public static Certificates generateAuthority(Path directory, String name)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    return generate(directory, name, "secp256r1", "BasicConstraints:critical=ca:true");
+  }
+
   public static Certificates generate(Path directory, String name, String curveName)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    return generate(directory, name, curveName, "SAN=ip:127.0.0.1");
+  }
+
+  private static Certificates generate(
+      Path directory, String name, String curveName, String extension)
       throws IOException, InterruptedException, GeneralSecurityException {
     Path storeFile = directory.resolve(name + ".p12");
     CommandResult.runProcess(
@@ -34,7 +46,7 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
             "-dname",
             "CN=" + name,
             "-ext",
-            "SAN=ip:127.0.0.1",
+            extension,
             "-keystore",
             storeFile,
             "-storepass",
@@ -49,6 +61,48 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
         encodePem("CERTIFICATE", store.getCertificate(name).getEncoded()),
         encodePem("PRIVATE KEY", store.getKey(name, PASSWORD.toCharArray()).getEncoded()),
         context);
+  }
+
+  /**
+   * Returns this key with a certificate of an authority. Both were generated in {@code directory}.
+   */
+  public Certificates signWith(Path directory, String name, String authorityName)
+      throws IOException, InterruptedException {
+    Path keytool = Path.of(System.getProperty("java.home"), "bin", "keytool");
+    Path requestFile = directory.resolve(name + ".csr");
+    Path certificateFile = directory.resolve(name + ".crt");
+    CommandResult.runProcess(
+            directory,
+            keytool,
+            "-certreq",
+            "-alias",
+            name,
+            "-file",
+            requestFile,
+            "-keystore",
+            directory.resolve(name + ".p12"),
+            "-storepass",
+            PASSWORD)
+        .assertSuccess();
+    CommandResult.runProcess(
+            directory,
+            keytool,
+            "-gencert",
+            "-rfc",
+            "-alias",
+            authorityName,
+            "-infile",
+            requestFile,
+            "-outfile",
+            certificateFile,
+            "-ext",
+            "SAN=ip:127.0.0.1",
+            "-keystore",
+            directory.resolve(authorityName + ".p12"),
+            "-storepass",
+            PASSWORD)
+        .assertSuccess();
+    return new Certificates(Files.readString(certificateFile), keyPem, trustingContext);
   }
 
   /** Replaces {@code file} with the certificate and its key. */

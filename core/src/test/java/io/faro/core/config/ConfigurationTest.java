@@ -23,6 +23,16 @@ class ConfigurationTest {
   private static final List<Option<?>> OPTIONS = List.of(SIZE, DELAY, MODE, PEERS);
 
   @Test
+  void printsNoCredentialInAnError() {
+    String secret = "s".repeat(43);
+
+    assertThatThrownBy(
+            () -> Configuration.parse(Map.of("faro1.admin.0.a1b2c3d4." + secret, ""), List.of()))
+        .hasMessageContaining("unknown option '<a Faro credential>'")
+        .hasMessageNotContaining(secret);
+  }
+
+  @Test
   void ignoresCaseAndWhitespace() {
     Configuration configuration =
         Configuration.parse(

@@ -1,7 +1,9 @@
 package io.faro.transport.auth;
 
 import io.faro.core.runtime.Futures;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -17,17 +21,20 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A value that is loaded from files and follows their changes, so that keys and certificates rotate
- * without a restart. A call of {@link #get} starts a background check at most once a second, and
- * never blocks on the disk. While the files are invalid, the last valid value stays in use.
+ * without a restart. A background task checks the files once a second, until this object is
+ * unreachable, so {@link #get} never blocks on the disk. While the files are invalid, the last
+ * valid value stays in use.
  */
 public final class ReloadingValue<T> implements Supplier<T> {
   private static final Logger LOG = LoggerFactory.getLogger(ReloadingValue.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  /** Each concurrent check has its own thread, so that a hung file system delays no other file. */
+  private static final Executor CHECKER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("faro-reload", true));
+
   private final List<Path> files;
   private final Supplier<T> loader;
-  private final AtomicBoolean checking = new AtomicBoolean();
-  private volatile long lastCheckNanos = System.nanoTime();
   private volatile List<ByteBuffer> contents;
   private volatile T value;
   private volatile String lastProblem = "";
@@ -38,6 +45,7 @@ public final class ReloadingValue<T> implements Supplier<T> {
     this.loader = loader;
     this.contents = readContents(files);
     this.value = loader.get();
+    scheduleCheck(new WeakReference<>(this));
   }
 
   /** Follows one file, as in {@code ReloadingValue.of(file, KeyRing::load)}. */
@@ -47,11 +55,22 @@ public final class ReloadingValue<T> implements Supplier<T> {
 
   @Override
   public T get() {
-    if (System.nanoTime() - lastCheckNanos > CHECK_INTERVAL.toNanos()
-        && checking.compareAndSet(false, true)) {
-      CompletableFuture.runAsync(this::reloadIfChanged);
-    }
     return value;
+  }
+
+  private static void scheduleCheck(WeakReference<ReloadingValue<?>> reference) {
+    CompletableFuture.delayedExecutor(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS, CHECKER)
+        .execute(
+            () -> {
+              ReloadingValue<?> current = reference.get();
+              if (current != null) {
+                try {
+                  current.reloadIfChanged();
+                } finally {
+                  scheduleCheck(reference);
+                }
+              }
+            });
   }
 
   private void reloadIfChanged() {
@@ -70,9 +89,6 @@ public final class ReloadingValue<T> implements Supplier<T> {
         LOG.warn("Keeping the previous content of {}: {}", files, problem);
       }
       lastProblem = problem;
-    } finally {
-      lastCheckNanos = System.nanoTime();
-      checking.set(false);
     }
   }
 

@@ -20,6 +20,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -35,9 +36,12 @@ import java.util.function.Function;
 public final class NettyNetwork implements Network {
   private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 16_384;
-  private static final long SPARE_PAYLOAD_BYTES = 64 << 20;
+
+  /** Other users of direct memory cannot free the idle buffers, so these take at most an eighth. */
+  private static final long SPARE_PAYLOAD_BYTES =
+      Math.min(64 << 20, PlatformDependent.maxDirectMemory() / 8);
+
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(10);
-  private static final Duration TLS_REFRESH_INTERVAL = Duration.ofSeconds(1);
 
   private final Tls tls;
   private final EventLoopGroup group;
@@ -58,9 +62,6 @@ public final class NettyNetwork implements Network {
             Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     EventLoop timerLoop = new NettyLoop(group.next());
     timerLoop.scheduleRepeating(TRIM_INTERVAL, allocator::trim);
-    if (tls.isEnabled()) {
-      timerLoop.scheduleRepeating(TLS_REFRESH_INTERVAL, tls::refresh);
-    }
   }
 
   @Override
@@ -186,5 +187,6 @@ public final class NettyNetwork implements Network {
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
     resolver.shutdown();
+    allocator.close();
   }
 }

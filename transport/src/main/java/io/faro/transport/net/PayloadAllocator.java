@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * for zeroing and page faults (journal/transport.md).
  *
  * <p>Released buffers are kept until {@link #trim} finds them unused. A new buffer replaces idle
- * ones of other sizes, so the total stays within the peak use plus {@code spareBytes}.
+ * ones of other sizes, so the total stays within the peak use plus {@code spareBytes}. All idle
+ * buffers are freed before an allocation fails, and at {@link #close}.
  */
 final class PayloadAllocator extends AbstractByteBufAllocator {
   private static final int MIN_RECYCLED_BYTES = 64 << 10;
@@ -29,15 +31,22 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
       Math.max(Limits.MAX_PUSH_BYTES, Limits.MAX_FETCH_BYTES);
 
   private final long spareBytes;
+  private final IntFunction<CleanableDirectBuffer> memorySource;
   private final Map<Integer, Deque<CleanableDirectBuffer>> idleBuffersByCapacity = new HashMap<>();
   private long idleBytes;
+  private boolean closed;
 
   /** The lowest {@link #idleBytes} since the last {@link #trim}. */
   private long unusedBytes;
 
   /** Creates an allocator that keeps up to {@code spareBytes} of idle buffers indefinitely. */
   PayloadAllocator(long spareBytes) {
+    this(spareBytes, PlatformDependent::allocateDirect);
+  }
+
+  PayloadAllocator(long spareBytes, IntFunction<CleanableDirectBuffer> memorySource) {
     super(true);
+    this.memorySource = memorySource;
     this.spareBytes = spareBytes;
   }
 
@@ -48,13 +57,22 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+    try {
+      return allocateBuffer(initialCapacity, maxCapacity);
+    } catch (OutOfMemoryError e) {
+      // Another thread may have freed them just now, so the second attempt is unconditional.
+      freeAllIdleBuffers();
+      return allocateBuffer(initialCapacity, maxCapacity);
+    }
+  }
+
+  private ByteBuf allocateBuffer(int initialCapacity, int maxCapacity) {
     if (initialCapacity < MIN_RECYCLED_BYTES || initialCapacity > MAX_RECYCLED_BYTES) {
       return PooledByteBufAllocator.DEFAULT.directBuffer(initialCapacity, maxCapacity);
     }
     int capacity = roundUpToSizeClass(initialCapacity);
     CleanableDirectBuffer idleBuffer = takeIdleBuffer(capacity);
-    CleanableDirectBuffer memory =
-        idleBuffer != null ? idleBuffer : PlatformDependent.allocateDirect(capacity);
+    CleanableDirectBuffer memory = idleBuffer != null ? idleBuffer : memorySource.apply(capacity);
     return new UnpooledDirectByteBuf(this, memory.buffer().slice(0, initialCapacity), maxCapacity) {
       @Override
       protected void deallocate() {
@@ -73,6 +91,12 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
   synchronized void trim() {
     freeIdleBuffers(unusedBytes);
     unusedBytes = idleBytes;
+  }
+
+  /** Frees the idle buffers, and each buffer that is released later. */
+  synchronized void close() {
+    closed = true;
+    freeAllIdleBuffers();
   }
 
   synchronized long getIdleBytes() {
@@ -96,14 +120,25 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
   }
 
   private synchronized void addIdleBuffer(CleanableDirectBuffer memory) {
+    if (closed) {
+      memory.clean();
+      return;
+    }
     int capacity = memory.buffer().capacity();
     idleBuffersByCapacity.computeIfAbsent(capacity, key -> new ArrayDeque<>()).push(memory);
     idleBytes += capacity;
   }
 
-  /** The size class that holds the most bytes frees its oldest buffer first. */
+  private synchronized void freeAllIdleBuffers() {
+    reduceIdleBytes(0);
+  }
+
   private void freeIdleBuffers(long byteCount) {
-    long targetBytes = Math.max(spareBytes, idleBytes - byteCount);
+    reduceIdleBytes(Math.max(spareBytes, idleBytes - byteCount));
+  }
+
+  /** The size class that holds the most bytes frees its oldest buffer first. */
+  private void reduceIdleBytes(long targetBytes) {
     while (idleBytes > targetBytes) {
       Map.Entry<Integer, Deque<CleanableDirectBuffer>> largestClass =
           Collections.max(

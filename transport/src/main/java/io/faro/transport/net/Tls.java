@@ -22,11 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class Tls {
   public static final Tls DISABLED = new Tls(null, null);
 
-  private final @Nullable Supplier<SslContext> clientContext;
+  private final @Nullable ClientTls clientContext;
   private final @Nullable Supplier<SslContext> serverContext;
 
-  private Tls(
-      @Nullable Supplier<SslContext> clientContext, @Nullable Supplier<SslContext> serverContext) {
+  private Tls(@Nullable ClientTls clientContext, @Nullable Supplier<SslContext> serverContext) {
     this.clientContext = clientContext;
     this.serverContext = serverContext;
   }
@@ -34,7 +33,7 @@ public final class Tls {
   /** Returns the contexts of a process that only connects; disabled without a trust file. */
   public static Tls forClient(Optional<Path> trustFile) {
     return trustFile
-        .map(file -> new Tls(loadClientContext(file, List.of(file)), null))
+        .map(file -> new Tls(new ClientTls(file, List.of(file)), null))
         .orElse(DISABLED);
   }
 
@@ -47,11 +46,12 @@ public final class Tls {
     Path keyFile = configuration.get(TlsOptions.KEY_FILE);
     Path trustFile = configuration.get(TlsOptions.TRUST_FILE);
     return new Tls(
-        loadClientContext(trustFile, List.of(trustFile, certificateFile)),
+        new ClientTls(trustFile, List.of(trustFile, certificateFile)),
         loadContext(
             List.of(certificateFile, keyFile),
-            List.of(),
-            () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())));
+            () ->
+                TlsProvider.configure(
+                    TlsIdentity.newServerBuilder(certificateFile, keyFile), List.of())));
   }
 
   /** Returns whether connections use TLS. */
@@ -61,9 +61,7 @@ public final class Tls {
 
   void addClientHandler(Channel channel, Address peer) {
     if (clientContext != null) {
-      channel
-          .pipeline()
-          .addLast(clientContext.get().newHandler(channel.alloc(), peer.host(), peer.port()));
+      channel.pipeline().addLast(clientContext.newHandler(channel.alloc(), peer));
     }
   }
 
@@ -73,37 +71,19 @@ public final class Tls {
     }
   }
 
-  /** Starts the check for changed files, which would otherwise wait for the next connection. */
-  void refresh() {
-    if (clientContext != null) {
-      var unused = clientContext.get();
-    }
-    if (serverContext != null) {
-      var unused = serverContext.get();
-    }
-  }
-
-  private static Supplier<SslContext> loadClientContext(
-      Path trustFile, List<Path> certificateFiles) {
-    return loadContext(
-        certificateFiles,
-        certificateFiles,
-        () ->
-            SslContextBuilder.forClient()
-                .trustManager(trustFile.toFile())
-                .endpointIdentificationAlgorithm("HTTPS"));
-  }
-
-  private static Supplier<SslContext> loadContext(
-      List<Path> files, List<Path> peerCertificateFiles, Supplier<SslContextBuilder> builder) {
+  static Supplier<SslContext> loadContext(List<Path> files, BuilderFactory factory) {
     return new ReloadingValue<>(
         files,
         () -> {
           try {
-            return TlsProvider.configure(builder.get(), peerCertificateFiles).build();
+            return factory.newBuilder().build();
           } catch (IOException | CertificateException | IllegalArgumentException e) {
             throw new ConfigurationException("cannot load " + files + ": " + e.getMessage(), e);
           }
         });
+  }
+
+  interface BuilderFactory {
+    SslContextBuilder newBuilder() throws IOException, CertificateException;
   }
 }

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  */
 final class TlsProvider {
   private static final Logger LOG = LoggerFactory.getLogger(TlsProvider.class);
-  private static final Pattern PEM_CERTIFICATE =
+  private static final String PROTOCOL = "TLSv1.3";
+  static final Pattern PEM_CERTIFICATE =
       Pattern.compile("-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----");
 
   private TlsProvider() {}
@@ -38,7 +39,6 @@ final class TlsProvider {
    */
   static SslContextBuilder configure(SslContextBuilder builder, List<Path> peerCertificateFiles)
       throws IOException, CertificateException {
-    builder.protocols("TLSv1.3");
     if (!OpenSsl.isAvailable()) {
       return selectJdk(builder, "BoringSSL is unavailable: " + OpenSsl.unavailabilityCause());
     }
@@ -48,12 +48,15 @@ final class TlsProvider {
       }
     }
     // BoringSSL's cipher suites are fixed, and include the one of selectJdk.
-    return builder.sslProvider(SslProvider.OPENSSL);
+    return builder.protocols(PROTOCOL).sslProvider(SslProvider.OPENSSL);
   }
 
-  private static SslContextBuilder selectJdk(SslContextBuilder builder, String reason) {
+  static SslContextBuilder selectJdk(SslContextBuilder builder, String reason) {
     LOG.warn("TLS uses the JDK's provider, which is slow in a new JVM, because {}", reason);
-    return builder.sslProvider(SslProvider.JDK).ciphers(List.of("TLS_AES_128_GCM_SHA256"));
+    return builder
+        .protocols(PROTOCOL)
+        .sslProvider(SslProvider.JDK)
+        .ciphers(List.of("TLS_AES_128_GCM_SHA256"));
   }
 
   private static boolean containsP521Key(Path file) throws IOException, CertificateException {

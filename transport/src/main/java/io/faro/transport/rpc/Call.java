@@ -11,13 +11,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 public final class Call<Q extends MessageLite, R extends MessageLite> {
   private final Session session;
   private final int requestId;
+  private final long requestBytes;
   private final Q request;
   private final AtomicBoolean responded = new AtomicBoolean();
   private volatile boolean cancelled;
 
-  Call(Session session, int requestId, Q request) {
+  Call(Session session, Frame frame, Q request) {
     this.session = session;
-    this.requestId = requestId;
+    this.requestId = frame.requestId();
+    this.requestBytes = frame.estimateParsedBytes();
     this.request = request;
   }
 
@@ -82,6 +84,8 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
       return CompletableFuture.completedFuture(null);
     }
     return session.sendResponse(
-        new Frame(kind, 0, requestId, message.toByteArray(), payload.readableBytes()), payload);
+        new Frame(kind, 0, requestId, message.toByteArray(), payload.readableBytes()),
+        payload,
+        requestBytes);
   }
 }

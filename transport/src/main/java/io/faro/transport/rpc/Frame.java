@@ -1,9 +1,11 @@
 package io.faro.transport.rpc;
 
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Checksums;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
@@ -45,6 +47,8 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
   static final int MAX_CLIENT_HEADER_BYTES = 4 << 20;
   static final int MAX_HEADER_BYTES = 64 << 20;
 
+  private static final int PARSED_FIELD_BYTES = 64;
+
   /** Creates a frame without a payload. */
   static Frame of(int kind, int methodId, int requestId, MessageLite header) {
     return new Frame(kind, methodId, requestId, header.toByteArray(), 0);
@@ -52,6 +56,20 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
 
   static Frame newCancel(int requestId) {
     return new Frame(KEEPALIVE, CANCEL_METHOD_ID, requestId, new byte[0], 0);
+  }
+
+  /** Returns about how much heap the parsed header takes. A field of two bytes can be an object. */
+  long estimateParsedBytes() {
+    CodedInputStream input = CodedInputStream.newInstance(header);
+    long fieldCount = 0;
+    try {
+      for (int tag = input.readTag(); tag != 0 && input.skipField(tag); tag = input.readTag()) {
+        fieldCount++;
+      }
+    } catch (IOException e) {
+      // The parser stops at the same field, and reports it.
+    }
+    return header.length + fieldCount * PARSED_FIELD_BYTES;
   }
 
   ByteBuf encode() {

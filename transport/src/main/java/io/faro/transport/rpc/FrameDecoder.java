@@ -27,6 +27,9 @@ final class FrameDecoder {
   interface Listener {
     int getMaxHeaderBytes();
 
+    /** Called before the buffer of a header grows to {@code byteCount}, and with 0 at its end. */
+    default void onPartialHeader(int byteCount) {}
+
     /** Returns the receiver of the frame's payload, or null to discard the payload. */
     @Nullable PayloadReceiver onFrame(Frame frame) throws IOException;
   }
@@ -73,6 +76,7 @@ final class FrameDecoder {
   /** Aborts the current payload and ignores later bytes. */
   void close() {
     closed = true;
+    header = NO_BYTES;
     PayloadReceiver abortedReceiver = receiver;
     receiver = null;
     if (abortedReceiver != null) {
@@ -107,7 +111,12 @@ final class FrameDecoder {
     int headerLength = getHeaderLength();
     int byteCount = Math.min(headerLength - headerOffset, bytes.readableBytes());
     if (headerOffset + byteCount > header.length) {
-      header = Arrays.copyOf(header, Math.min(headerLength, 2 * (headerOffset + byteCount)));
+      int capacity = Math.min(headerLength, 2 * (headerOffset + byteCount));
+      listener.onPartialHeader(capacity);
+      if (closed) {
+        return false;
+      }
+      header = Arrays.copyOf(header, capacity);
     }
     bytes.readBytes(header, headerOffset, byteCount);
     headerOffset += byteCount;
@@ -121,6 +130,7 @@ final class FrameDecoder {
     prefix.clear();
     header = NO_BYTES;
     headerOffset = 0;
+    listener.onPartialHeader(0);
     remainingPayloadBytes = frame.payloadLength();
     payload = Unpooled.EMPTY_BUFFER;
     receiver = listener.onFrame(frame);

@@ -159,6 +159,11 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   }
 
   @Override
+  public void onPartialHeader(int byteCount) {
+    endpoint.onPartialHeader(byteCount);
+  }
+
+  @Override
   public @Nullable PayloadReceiver onFrame(Frame frame) throws IOException {
     partialFrameTickCount = 0;
     if (frame.kind() != Frame.KEEPALIVE) {

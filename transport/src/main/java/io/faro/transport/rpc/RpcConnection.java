@@ -48,6 +48,7 @@ public final class RpcConnection {
   private final Platform platform;
   private final ByteStream stream;
   private final Credential credential;
+  private final String namedAddress;
   private final Notification.Listener listener;
   private final CompletableFuture<RpcConnection> opened;
   private final CompletableFuture<RpcException> closed = new CompletableFuture<>();
@@ -63,11 +64,13 @@ public final class RpcConnection {
       RpcClient client,
       ByteStream stream,
       Credential credential,
+      String namedAddress,
       Notification.Listener listener,
       CompletableFuture<RpcConnection> opened) {
     this.platform = client.platform();
     this.stream = stream;
     this.credential = credential;
+    this.namedAddress = namedAddress;
     this.listener = listener;
     this.opened = opened;
     this.lastUseNanos = platform.getNanoTime();
@@ -188,8 +191,22 @@ public final class RpcConnection {
         payload);
   }
 
-  private void respondToChallenge(Challenge challenge) {
-    ByteString nonce = FramedConnection.newNonce(platform);
+  /**
+   * The address follows the random bytes of the nonce, which every version includes in its proof.
+   */
+  static ByteString getNamedAddress(Hello hello) {
+    return hello
+        .getNonce()
+        .substring(Math.min(FramedConnection.NONCE_BYTES, hello.getNonce().size()));
+  }
+
+  private void respondToChallenge(Challenge challenge) throws ProtocolException {
+    if (challenge.getNonce().size() != FramedConnection.NONCE_BYTES) {
+      // The proof covers the concatenated nonces, so another length would move the address.
+      throw new ProtocolException("the challenge has " + challenge.getNonce().size() + " bytes");
+    }
+    ByteString nonce =
+        FramedConnection.newNonce(platform).concat(ByteString.copyFromUtf8(namedAddress));
     byte[][] nonces = {challenge.getNonce().toByteArray(), nonce.toByteArray()};
     expectedProof = credential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
     Hello hello =

@@ -27,7 +27,10 @@ public final class RpcServer implements AutoCloseable {
   private static final int MAX_SESSIONS = 200_000;
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
+  private static final int HEAP_DIVISOR = 4;
+
   private final Platform platform;
+  private final SessionMemory memory;
   private final Network network;
   private final Supplier<KeyRing> keyRing;
   private final RpcService service;
@@ -38,10 +41,21 @@ public final class RpcServer implements AutoCloseable {
   private volatile Network.@Nullable Listener listener;
   private volatile EventLoop.@Nullable Timer expiryTimer;
   private volatile String clusterId = "";
+  private volatile String peerAddress = "";
   private volatile boolean stopping;
 
   public RpcServer(
       Platform platform, Network network, Supplier<KeyRing> keyRing, RpcService service) {
+    this(platform, network, keyRing, service, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
+  }
+
+  RpcServer(
+      Platform platform,
+      Network network,
+      Supplier<KeyRing> keyRing,
+      RpcService service,
+      long memoryBytes) {
+    this.memory = new SessionMemory(memoryBytes);
     this.platform = platform;
     this.network = network;
     this.keyRing = keyRing;
@@ -61,6 +75,11 @@ public final class RpcServer implements AutoCloseable {
   /** Makes later handshakes refuse the credentials that are bound to another cluster. */
   public void setClusterId(String ownClusterId) {
     clusterId = ownClusterId;
+  }
+
+  /** Accepts the handshakes that {@linkplain RpcClient#namesListener name} {@code address}. */
+  public void setPeerAddress(Address address) {
+    peerAddress = address.toString();
   }
 
   /** Sets what later handshakes announce. Existing connections that saw another id are closed. */
@@ -100,6 +119,14 @@ public final class RpcServer implements AutoCloseable {
   public void close() {
     stopListening();
     sessionsById.values().forEach(Session::close);
+  }
+
+  SessionMemory getMemory() {
+    return memory;
+  }
+
+  String getPeerAddress() {
+    return peerAddress;
   }
 
   Platform getPlatform() {
@@ -143,8 +170,6 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private void closeExpiredSessions() {
-    // A reloading key ring checks its file only when it is asked for.
-    var unused = keyRing.get();
     long nowNanos = platform.getNanoTime();
     sessionsById.values().forEach(session -> session.closeIfExpired(nowNanos));
   }

@@ -1,7 +1,11 @@
 package io.faro.transport.rpc;
 
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
 import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ErrorCode;
 import java.util.Map;
 import java.util.TreeMap;
@@ -90,7 +94,7 @@ public final class RpcService {
             "a " + session.getPrincipal().role() + " credential may not call " + method.name());
       }
       requestCount.increment();
-      Call<Q, R> call = new Call<>(session, frame.requestId(), parseRequest(frame));
+      Call<Q, R> call = new Call<>(session, frame, parseRequest(session, frame));
       session.addCall(frame.requestId(), call);
       try {
         return invoker.invoke(call, frame.payloadLength());
@@ -100,9 +104,15 @@ public final class RpcService {
       }
     }
 
-    private Q parseRequest(Frame frame) {
+    /** Unknown fields take many times their encoded size, and only nodes pass any on. */
+    @SuppressWarnings("unchecked") // Every request is a Message.
+    private Q parseRequest(Session session, Frame frame) {
+      Parser<Q> parser = method.requestParser().get();
       try {
-        return method.requestParser().get().parseFrom(frame.header());
+        return session.getPrincipal().role() == Role.CLUSTER
+            ? parser.parseFrom(frame.header())
+            : (Q)
+                DiscardUnknownFieldsParser.wrap((Parser<Message>) parser).parseFrom(frame.header());
       } catch (InvalidProtocolBufferException e) {
         throw new IllegalArgumentException(
             "malformed " + method.name() + " request: " + e.getMessage(), e);

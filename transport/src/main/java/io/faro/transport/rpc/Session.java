@@ -38,6 +38,10 @@ public final class Session {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
   private static final int MAX_PENDING_CALLS = 65_536;
 
+  // The estimated heap of the objects, without the headers.
+  private static final int SESSION_BYTES = 2048;
+  private static final int CALL_BYTES = 512;
+
   private final RpcServer server;
   private final long id;
   private final ByteStream stream;
@@ -50,6 +54,11 @@ public final class Session {
   private volatile long lastUseNanos;
   private EventLoop.@Nullable Timer handshakeTimer;
   private int pendingCallCount;
+
+  /** This session's part of the {@link SessionMemory}. */
+  private long reservedBytes;
+
+  private int partialHeaderBytes;
   private boolean closeAfterResponses;
 
   Session(RpcServer server, long id, ByteStream stream) {
@@ -140,17 +149,20 @@ public final class Session {
     unansweredCalls.put(requestId, call);
   }
 
-  CompletableFuture<Void> sendResponse(Frame frame, ByteBuf payload) {
+  /** {@code requestBytes} is the estimated heap of the request, which is still reserved. */
+  CompletableFuture<Void> sendResponse(Frame frame, ByteBuf payload, long requestBytes) {
     CompletableFuture<Void> released = new CompletableFuture<>();
     connection.execute(
         () -> {
           Call<?, ?> call = unansweredCalls.get(frame.requestId());
+          reserveMemory(frame.header().length);
           responses
               .send(frame, payload, () -> call != null && call.isCancelled())
               .thenRun(
                   () -> {
                     unansweredCalls.remove(frame.requestId());
                     pendingCallCount--;
+                    releaseMemory(CALL_BYTES + requestBytes + frame.header().length);
                     released.complete(null);
                     closeIfNoPendingCalls();
                   });
@@ -166,6 +178,33 @@ public final class Session {
     }
     LOG.error("A request from {} failed", getRemoteAddress(), failure);
     return error.toBuilder().setCode(ErrorCode.ERROR_CODE_INTERNAL).build();
+  }
+
+  /** Closes the connection if its principal holds too much. Returns whether it is still open. */
+  private boolean reserveMemory(long byteCount) {
+    if (isOpen() && server.getMemory().tryReserve(getPrincipal(), byteCount)) {
+      reservedBytes += byteCount;
+    } else if (isOpen()) {
+      long refusalCount = server.getMemory().getRefusalCount();
+      if (Long.bitCount(refusalCount) == 1) {
+        LOG.warn(
+            "Closing the connection from {}, {} so far: the connections, unanswered requests and"
+                + " unread responses of {} exceed its share of the heap",
+            getRemoteAddress(),
+            refusalCount,
+            getPrincipal());
+      }
+      connection.close("the peer holds too much memory");
+    }
+    return isOpen();
+  }
+
+  /** The end of the connection releases everything. */
+  private void releaseMemory(long byteCount) {
+    if (isOpen() && byteCount > 0) {
+      reservedBytes -= byteCount;
+      server.getMemory().release(getPrincipal(), byteCount);
+    }
   }
 
   private void closeIfNoPendingCalls() {
@@ -194,8 +233,17 @@ public final class Session {
       refuseCredential("the credential belongs to another cluster");
       return;
     }
+    ByteString namedAddress = RpcConnection.getNamedAddress(hello);
+    if (!namedAddress.isEmpty() && !namedAddress.toStringUtf8().equals(server.getPeerAddress())) {
+      refuseCredential(
+          server.getPeerAddress().isEmpty()
+              ? "it is not a coordinator"
+              : "its advertised-address is " + server.getPeerAddress());
+      return;
+    }
     credential = claimedCredential;
     cancelHandshakeTimer();
+    reserveMemory(SESSION_BYTES);
     byte[] proof = claimedCredential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
     connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, server.newWelcome(proof)));
   }
@@ -211,11 +259,14 @@ public final class Session {
     if (++pendingCallCount > MAX_PENDING_CALLS) {
       throw new ProtocolException("more than " + MAX_PENDING_CALLS + " unanswered requests");
     }
+    if (!reserveMemory(CALL_BYTES + frame.estimateParsedBytes())) {
+      return null;
+    }
     lastUseNanos = server.getPlatform().getNanoTime();
     try {
       return server.getService().dispatch(this, frame);
     } catch (RuntimeException e) {
-      new Call<>(this, frame.requestId(), RpcError.getDefaultInstance()).fail(e);
+      new Call<>(this, frame, RpcError.getDefaultInstance()).fail(e);
       return null;
     }
   }
@@ -236,6 +287,18 @@ public final class Session {
       return getPrincipal().role() == Role.CLUSTER
           ? Frame.MAX_HEADER_BYTES
           : Frame.MAX_CLIENT_HEADER_BYTES;
+    }
+
+    @Override
+    public void onPartialHeader(int byteCount) {
+      // Small headers, which include those of the handshake, are part of SESSION_BYTES.
+      if (byteCount > Frame.MAX_HANDSHAKE_HEADER_BYTES) {
+        reserveMemory(byteCount - partialHeaderBytes);
+        partialHeaderBytes = byteCount;
+      } else {
+        releaseMemory(partialHeaderBytes);
+        partialHeaderBytes = 0;
+      }
     }
 
     @Override
@@ -282,6 +345,7 @@ public final class Session {
     public void onClosed(String reason, @Nullable Error localFailure) {
       LOG.debug("Connection from {} ended: {}", getRemoteAddress(), reason);
       cancelHandshakeTimer();
+      releaseMemory(reservedBytes);
       closed.complete(null);
     }
   }

@@ -14,6 +14,18 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReloadingValueTest {
   @Test
+  void followsTheFileWhileNobodyAsksForTheValue(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("value"), "old");
+    AtomicInteger loadCount = new AtomicInteger();
+    ReloadingValue<Integer> value = ReloadingValue.of(file, path -> loadCount.incrementAndGet());
+
+    SecretFiles.write(file, "new");
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> loadCount.get() == 2);
+    await().atMost(Duration.ofSeconds(30)).until(() -> value.get() == 2);
+  }
+
+  @Test
   void retriesALoadThatFailedAlthoughTheFileIsValid(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("value"), "old");
     AtomicInteger loadCount = new AtomicInteger();

@@ -393,6 +393,8 @@ final class BlockLocator implements LocateCall.Listener {
       return false;
     }
     lastRepeatNanos = nowNanos;
+    // Repair may have restored a block on the server that omitted it.
+    rejections.clearOmittedBlocks();
     if (hasCorruptBlock) {
       rejections.clearCorruptBlocks();
       history.invalidateResponses();

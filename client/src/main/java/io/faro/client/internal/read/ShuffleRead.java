@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * BatchQueue}. Confined to the client's loop.
  *
  * <p>It prefetches only while the client's read memory is free. A caller that waits always gets its
- * next window, of one range if necessary, so reads that hold the memory cannot block it.
+ * next window, of up to a quarter of a batch if necessary, so reads that hold the memory cannot
+ * block it.
  */
 final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener {
   private static final int PREFETCHED_BATCH_COUNT = 4;
@@ -32,6 +33,9 @@ final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener 
 
   /** The first window has the size of a range, so that it arrives early; the next ones double. */
   private static final int RANGES_PER_BATCH = 4;
+
+  /** One full block. A read that its caller abandons early then holds little beyond the total. */
+  private static final int RANGE_BYTES_WITHOUT_MEMORY = 128 << 10;
 
   private final ClientContext context;
   private final ServerTable servers;
@@ -65,7 +69,11 @@ final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener 
     this.handle = handle;
     this.batches = batches;
     this.maxBatchBytes = computeBatchBytes(context.settings());
-    this.nextWindowBytes = maxBatchBytes / RANGES_PER_BATCH;
+    int rangeBytes = maxBatchBytes / RANGES_PER_BATCH;
+    this.nextWindowBytes =
+        resources.getFreeBytes() < rangeBytes
+            ? Math.min(rangeBytes, RANGE_BYTES_WITHOUT_MEMORY)
+            : rangeBytes;
     this.table = new RangeTable(request, nextWindowBytes);
     this.inlineBlocks = new InlineBlocks(resources, table, maxBatchBytes);
     this.locator = new BlockLocator(servers, resources, handle, table, inlineBlocks, this);
@@ -166,9 +174,13 @@ final class ShuffleRead implements BlockLocator.Listener, BlockFetcher.Listener 
     }
     // Inline blocks have arrived already, so a smaller first window would gain nothing.
     long maxBytes = nextWindowBytes + (windows.isEmpty() ? inlineBlocks.getByteCount() : 0L);
+    long allowedBytes = Math.max(freeBytes, isAwaited ? maxBatchBytes / RANGES_PER_BATCH : 0);
     Window window =
         new Window(
-            resources, table, nextPosition, Math.min(Math.min(maxBytes, maxBatchBytes), freeBytes));
+            resources,
+            table,
+            nextPosition,
+            Math.min(Math.min(maxBytes, maxBatchBytes), allowedBytes));
     windows.add(window);
     nextPosition = window.end;
     nextWindowBytes = Math.min(maxBatchBytes, 2 * nextWindowBytes);

@@ -15,7 +15,8 @@ import java.util.function.LongSupplier;
  *
  * <p>A wait counts once a needed block has no location on an available server. It then counts in
  * full, except for the time in which a server that holds the needed blocks showed that their queue
- * advances. That time is credited afterwards, at each sign of progress.
+ * advances. That time is credited afterwards, at each sign of progress. A pause of this process
+ * does not count.
  */
 final class WaitBudget {
   /** The start time of a wait while the caller does not wait. */
@@ -29,6 +30,9 @@ final class WaitBudget {
 
   /** Keeps a late check from exceeding the timeout, and gives a last failover its chance. */
   private static final long MARGIN_NANOS = 2 * BlockLocator.TICK_INTERVAL.toNanos();
+
+  /** A longer gap between two samples is a pause of this process or of its loop. */
+  private static final long MAX_SAMPLE_GAP_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** The last tenth of the timeout is for a search of all servers. */
   private static final int FINAL_SEARCH_DIVISOR = 10;
@@ -45,6 +49,7 @@ final class WaitBudget {
   private long delayStartNanos = NO_WAIT;
   private long creditedNanos;
   private long uncreditedNanos;
+  private long pausedNanos;
   private int slowServerId;
 
   /** {@code waitStartNanos} tells since when the caller waits, or returns {@link #NO_WAIT}. */
@@ -84,10 +89,12 @@ final class WaitBudget {
   void addSample(long progressNanos) {
     long nowNanos = context.getNanos();
     long startNanos = waitStartNanos.getAsLong();
+    long newPausedNanos = computeNewPausedNanos();
+    pausedNanos += newPausedNanos;
     if (progressNanos == NOT_QUEUED || startNanos == NO_WAIT) {
       uncreditedNanos = 0;
     } else {
-      uncreditedNanos += nowNanos - Math.max(startNanos, lastSampleNanos);
+      uncreditedNanos += nowNanos - Math.max(startNanos, lastSampleNanos) - newPausedNanos;
       if (progressNanos >= lastSampleNanos) {
         creditedNanos += uncreditedNanos;
         uncreditedNanos = 0;
@@ -119,6 +126,7 @@ final class WaitBudget {
     delayStartNanos = NO_WAIT;
     creditedNanos = 0;
     uncreditedNanos = 0;
+    pausedNanos = 0;
     slowServerId = 0;
   }
 
@@ -134,10 +142,20 @@ final class WaitBudget {
     return context.settings().readTimeout().toNanos() - usedNanos - getChargedNanos();
   }
 
+  /** Returns the part of the current wait since the last sample that was a pause. */
+  private long computeNewPausedNanos() {
+    long startNanos = waitStartNanos.getAsLong();
+    long gapNanos = context.getNanos() - Math.max(startNanos, lastSampleNanos);
+    return startNanos != NO_WAIT && gapNanos > MAX_SAMPLE_GAP_NANOS ? gapNanos : 0;
+  }
+
   private long getChargedNanos() {
-    long queuedNanos = Math.max(0, creditedNanos - MAX_FALSE_PROGRESS_NANOS);
+    long exemptNanos =
+        Math.max(0, creditedNanos - MAX_FALSE_PROGRESS_NANOS)
+            + pausedNanos
+            + computeNewPausedNanos();
     return delayStartNanos == NO_WAIT || !isWaiting()
         ? 0
-        : Math.max(0, context.getNanos() - waitStartNanos.getAsLong() - queuedNanos);
+        : Math.max(0, context.getNanos() - waitStartNanos.getAsLong() - exemptNanos);
   }
 }

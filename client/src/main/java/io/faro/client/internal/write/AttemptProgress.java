@@ -22,6 +22,7 @@ final class AttemptProgress {
 
   private final ClientContext context;
   private final WaitRecorder waitRecorder;
+  private final WriteMemory memory;
   private final ShuffleHandle handle;
   private final long attemptId;
   private final List<Waiter> waiters = new ArrayList<>(1);
@@ -31,10 +32,12 @@ final class AttemptProgress {
   private WaitCause waitCause = WaitCause.PUSH;
   private int delayingServerId;
   private long waitStartNanos;
+  private boolean chargesMemory = true;
 
-  AttemptProgress(ServerTable servers, ShuffleHandle handle, long attemptId) {
+  AttemptProgress(ServerTable servers, WriteMemory memory, ShuffleHandle handle, long attemptId) {
     this.context = servers.getContext();
     this.waitRecorder = servers.getWaitRecorder();
+    this.memory = memory;
     this.handle = handle;
     this.attemptId = attemptId;
   }
@@ -65,6 +68,13 @@ final class AttemptProgress {
 
   synchronized void addUnsaved(long byteCount) {
     unsavedBytes += byteCount;
+    memory.addUsedBytes(chargesMemory ? byteCount : 0);
+  }
+
+  /** Returns the unsaved bytes to the client's memory, even if a failed loop never drops them. */
+  synchronized void stopCharging() {
+    memory.addUsedBytes(chargesMemory ? -unsavedBytes : 0);
+    chargesMemory = false;
   }
 
   synchronized void addLocation(int splitLevel, int candidateIndex) {
@@ -75,7 +85,7 @@ final class AttemptProgress {
   void removeUnsaved(long byteCount, WaitCause cause, int serverId) {
     List<Waiter> satisfied = new ArrayList<>();
     synchronized (this) {
-      unsavedBytes -= byteCount;
+      addUnsaved(-byteCount);
       if (cause.compareTo(waitCause) >= 0) {
         waitCause = cause;
         delayingServerId = serverId;

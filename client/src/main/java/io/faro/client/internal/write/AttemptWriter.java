@@ -32,7 +32,7 @@ public final class AttemptWriter implements MapWriter {
   private final ByteBufAllocator allocator;
   private final AttemptProgress progress;
   private final BlockSealer sealer;
-  private final long maxUnsavedBytes;
+  private final WriteMemory memory;
   private final int maxSliceBytes;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final List<SealedBuffer> sealedBuffers = new ArrayList<>();
@@ -53,20 +53,39 @@ public final class AttemptWriter implements MapWriter {
 
   private long previousRunBytes;
   private long bufferCapacityBytes;
+
+  /** Half of the writer's memory. The buffers of the groups share the other half. */
+  private volatile long maxUnsavedBytes;
+
+  /** Whether the writer has found the client's memory exhausted, and so follows its share. */
+  private boolean sharesMemory;
+
   private boolean committing;
 
   /** What a change of the buffers has thrown. It may have dropped bytes or left a partial block. */
   private @Nullable Throwable bufferFailure;
 
-  public AttemptWriter(ServerTable servers, Pusher pusher, ShuffleHandle handle, long attemptId) {
+  public AttemptWriter(
+      ServerTable servers,
+      Pusher pusher,
+      WriteMemory memory,
+      ShuffleHandle handle,
+      long attemptId) {
     ClientSettings settings = servers.getContext().settings();
     this.pusher = pusher;
     this.allocator = servers.getContext().network().getAllocator();
     this.handle = handle.selectPlan(ShuffleSpec.ASSUMED_BYTES_PER_MAP);
-    this.progress = new AttemptProgress(servers, handle, attemptId);
+    this.progress = new AttemptProgress(servers, memory, handle, attemptId);
     this.sealer = new BlockSealer(handle.getKey(), attemptId, handle.getPartitionCount());
     this.maxUnsavedBytes = settings.writeBufferBytes() / 2;
     this.maxSliceBytes = settings.maxPushBytes() / 2;
+    this.memory = memory;
+    memory.addWriter();
+    ended.thenRun(
+        () -> {
+          memory.removeWriter();
+          progress.stopCharging();
+        });
   }
 
   /** Returns a future that completes when the attempt has committed or is closed. */
@@ -101,6 +120,7 @@ public final class AttemptWriter implements MapWriter {
       while (data.hasRemaining()) {
         appendData(groupIndex, partition, data);
       }
+      followMemoryShare();
       submitSealedBuffers();
     } catch (RuntimeException | Error e) {
       recordBufferFailure(e);
@@ -172,7 +192,7 @@ public final class AttemptWriter implements MapWriter {
         }
       }
       Arrays.fill(buffersByGroup, null);
-      bufferCapacityBytes = 0;
+      addBufferCapacity(-bufferCapacityBytes);
       sealedBuffers.forEach(SealedBuffer::dropBlocks);
       sealedBuffers.clear();
     }
@@ -248,7 +268,7 @@ public final class AttemptWriter implements MapWriter {
     if (buffer != null && buffer.getFreeBytes(partition) < data.remaining()) {
       int capacity = computeCapacity(buffer.getSize(), blockBytes);
       if (capacity > buffer.getCapacity()) {
-        bufferCapacityBytes += capacity - buffer.getCapacity();
+        addBufferCapacity(capacity - buffer.getCapacity());
         buffer.grow(capacity);
         // The other groups are probably as large, so their buffers can skip this copy.
         initialBufferBytes = Math.max(initialBufferBytes, capacity);
@@ -262,7 +282,7 @@ public final class AttemptWriter implements MapWriter {
     if (buffer == null) {
       buffer = new GroupBuffer(allocator, computeCapacity(0, blockBytes));
       buffersByGroup[groupIndex] = buffer;
-      bufferCapacityBytes += buffer.getCapacity();
+      addBufferCapacity(buffer.getCapacity());
     }
     int startSize = buffer.getSize();
     sealer.append(
@@ -270,14 +290,39 @@ public final class AttemptWriter implements MapWriter {
     runBytes += buffer.getSize() - startSize;
   }
 
+  private void addBufferCapacity(long byteCount) {
+    bufferCapacityBytes += byteCount;
+    memory.addUsedBytes(byteCount);
+  }
+
+  /** Adopts a share that differs by over a quarter, and pushes the buffers that exceed it. */
+  private void followMemoryShare() {
+    sharesMemory = sharesMemory || memory.isExhausted();
+    long limitBytes = sharesMemory ? memory.getShareBytes() / 2 : maxUnsavedBytes;
+    if (Math.abs(limitBytes - maxUnsavedBytes) <= maxUnsavedBytes / 4 || currentGroupIndex < 0) {
+      return;
+    }
+    maxUnsavedBytes = limitBytes;
+    shareBytes = computeShareBytes();
+    initialBufferBytes = Math.min(initialBufferBytes, shareBytes);
+    for (int groupIndex = 0; groupIndex < buffersByGroup.length; groupIndex++) {
+      GroupBuffer buffer = buffersByGroup[groupIndex];
+      if (buffer != null && buffer.getCapacity() > shareBytes) {
+        sealBuffer(groupIndex);
+      }
+    }
+  }
+
+  private int computeShareBytes() {
+    return (int)
+        Math.min(
+            maxSliceBytes, Math.max(MIN_BUFFER_BYTES, maxUnsavedBytes / handle.getGroupCount()));
+  }
+
   private void moveToGroup(int groupIndex) {
     if (currentGroupIndex < 0) {
       buffersByGroup = new GroupBuffer[handle.getGroupCount()];
-      shareBytes =
-          (int)
-              Math.min(
-                  maxSliceBytes,
-                  Math.max(MIN_BUFFER_BYTES, maxUnsavedBytes / handle.getGroupCount()));
+      shareBytes = computeShareBytes();
     } else {
       GroupBuffer previous = buffersByGroup[currentGroupIndex];
       if (previous != null && previous.getCapacity() > shareBytes) {
@@ -306,7 +351,7 @@ public final class AttemptWriter implements MapWriter {
     if (buffer == null) {
       return;
     }
-    bufferCapacityBytes -= buffer.getCapacity();
+    addBufferCapacity(-buffer.getCapacity());
     // Until it is sealed, the buffer stays where an abort releases it.
     GroupBuffer merged = buffer.mergeSmallBlocks();
     buffersByGroup[groupIndex] = merged;
