@@ -56,7 +56,7 @@ public final class ClientOptions {
           "write.buffer-size",
           Values.newSizeParser("1m", "1g"),
           "32m",
-          "Off-heap memory of one map attempt: half collects blocks, and half holds unacknowledged pushes.");
+          "Off-heap memory of one map attempt, from 1m to 1g: half collects blocks, and half holds unacknowledged pushes. Attempts use less when together they exceed a quarter of the direct memory limit.");
 
   public static final Option<Duration> WRITE_TIMEOUT =
       new Option<>(
@@ -70,14 +70,14 @@ public final class ClientOptions {
           "read.buffer-size",
           Values.newSizeParser("1m", "1g"),
           "24m",
-          "Off-heap memory for the prefetched blocks of one read.");
+          "Off-heap memory for the prefetched blocks of one read, from 1m to 1g.");
 
   public static final Option<Long> READ_TOTAL_BUFFER_SIZE =
       new Option<>(
           "read.total-buffer-size",
           Values.newSizeParser("1m", "64g"),
           null,
-          "Off-heap memory for the blocks of all reads of a process. Beyond it, reads do not prefetch. The default is a quarter of the maximum heap size, at most 256m.");
+          "Off-heap memory for the blocks of all reads of a process, from 1m to 64g. Beyond it, reads do not prefetch. The default is a quarter of the maximum heap size, at most 256m.");
 
   public static final Option<Duration> READ_TIMEOUT =
       new Option<>(

@@ -158,7 +158,10 @@ public final class CoordinatorProcess {
         RaftNode node =
             new RaftNode(
                 new RpcClient(
-                    platform, rpcNetwork, () -> keyRing.get().issue(Principal.of(Role.CLUSTER))),
+                    platform,
+                    rpcNetwork,
+                    () -> keyRing.get().issue(Principal.of(Role.CLUSTER)),
+                    /* namesListener= */ true),
                 configuration.get(CoordinatorOptions.DATA_DIR),
                 address,
                 httpAddress
@@ -179,6 +182,7 @@ public final class CoordinatorProcess {
       VersionCheckHandler.register(rpcService, platform, lifecycle);
       rpcService.handle(AdminMethods.GET_COUNTERS, call -> call.respond(readCounters(rpcService)));
       try (RpcServer rpcServer = new RpcServer(platform, rpcNetwork, keyRing, rpcService)) {
+        rpcServer.setPeerAddress(address);
         rpcServer.listen(configuration.get(CoordinatorOptions.LISTEN_ADDRESS));
         if (httpAddress.isPresent()) {
           HttpEndpoint.listen(

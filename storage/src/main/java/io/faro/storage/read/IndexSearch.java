@@ -27,6 +27,9 @@ public final class IndexSearch {
 
   private static final int DIRECTORY_PART = -1;
 
+  /** Bounds the search among the entries of one block id, of which one push can have 170,000. */
+  private static final int MAX_EXAMINED_COPIES = CHUNK_ENTRIES;
+
   private final StoreContext context;
   private final RunPartCache cache;
   private final SegmentFiles files;
@@ -102,7 +105,7 @@ public final class IndexSearch {
       openChunk(directory.findChunk(partition, attemptId, sequence));
       advanceEntry();
     }
-    for (; positioned; advanceEntry()) {
+    for (int copyCount = 0; positioned && copyCount < MAX_EXAMINED_COPIES; advanceEntry()) {
       int order = decoder.compareKey(partition, attemptId, sequence);
       if (order > 0) {
         return;
@@ -114,6 +117,7 @@ public final class IndexSearch {
         selection.add(decoder, requestIndex);
         return;
       }
+      copyCount += order == 0 ? 1 : 0;
     }
   }
 
