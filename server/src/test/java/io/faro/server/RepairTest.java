@@ -185,6 +185,18 @@ class RepairTest extends ClusterFixture {
     assertThat(cluster.getStatus(1).underReplicatedBytes()).isZero();
   }
 
+  @Test
+  void writeWithoutAFailureHashIsCheckedWhileAWatchedServerIsDead() {
+    cluster.startServers(4);
+    markDead(4);
+    waitUntilReplicated(1);
+
+    pushCopy(1, getClusterMap().getTopologyHash());
+
+    TestClient client = cluster.connect(2);
+    waitUntil(() -> client.readAttempts().contains(1L));
+  }
+
   private PushResponse pushCopy(int serverId, int topologyHash) {
     TestClient client = cluster.connect(serverId);
     PushRequest.Builder request = client.newPush(REPLICATED_GROUP);

@@ -101,9 +101,7 @@ final class MembershipFaults {
     server.destroy();
     cluster.addServer(server.getRack());
     cluster.scheduler.runFor(cluster.drawDuration(30));
-    cluster.call(
-        AdminMethods.REMOVE_SERVER,
-        RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
+    cluster.removeServer(server);
   }
 
   private void losePowerInRack(SimulatedServer target) {

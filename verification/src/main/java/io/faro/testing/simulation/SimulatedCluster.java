@@ -1,5 +1,10 @@
 package io.faro.testing.simulation;
 
+import java.util.Comparator;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.RemoveServerRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
@@ -99,11 +104,11 @@ final class SimulatedCluster {
 
   /** Returns the servers that the cluster has not removed. */
   List<SimulatedServer> getServers() {
-    return servers.stream().filter(server -> !server.isRemoved()).toList();
+    return servers.stream().filter(SimulatedServer::isMember).toList();
   }
 
   SimulatedServer getServer(String name) {
-    return servers.stream().filter(server -> server.getName().equals(name)).findAny().orElseThrow();
+    return servers.stream().filter(server -> server.getName().equals(name)).max(Comparator.comparing(SimulatedServer::isMember)).orElseThrow();
   }
 
   SimulatedServer addServer() {
@@ -111,8 +116,58 @@ final class SimulatedCluster {
   }
 
   SimulatedServer addServer(String rack) {
-    SimulatedServer server =
-        new SimulatedServer(scheduler, network, keyRing, drawSettings(servers.size(), rack));
+    return startServer(getNextHost(), rack);
+  }
+
+  /** Starts a new machine with empty disks under the name of {@code server}. */
+  SimulatedServer addSuccessor(SimulatedServer server) {
+    server.endMembership();
+    return startServer(server.getName(), server.getRack());
+  }
+
+  /** Starts a new machine under the name of {@code server}, which stays the rightful one. */
+  SimulatedServer addDuplicate(SimulatedServer server) {
+    SimulatedServer duplicate = startServer(server.getName(), server.getRack());
+    duplicate.endMembership();
+    return duplicate;
+  }
+
+  /** Cuts {@code server} off from the hosts with one of {@code prefixes}, until the result is run. */
+  Runnable cutOff(SimulatedServer server, String... prefixes) {
+    BiPredicate<String, String> outbound =
+        (source, target) ->
+            source.equals(server.getHost()) && Stream.of(prefixes).anyMatch(target::startsWith);
+    return network.partition(outbound.or((source, target) -> outbound.test(target, source)));
+  }
+
+  void removeServer(SimulatedServer server) {
+    call(
+        AdminMethods.REMOVE_SERVER,
+        RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
+    server.endMembership();
+  }
+
+  ServerStatus getStatus(SimulatedServer server) {
+    return listServerStatuses().stream()
+        .filter(status -> status.getName().equals(server.getName()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  void waitUntilDead(SimulatedServer server) {
+    pollUntilClear(
+        () ->
+            getStatus(server).getStatus() == MemberStatus.MEMBER_STATUS_DEAD
+                ? ""
+                : server.getName() + " is not dead");
+  }
+
+  private String getNextHost() {
+    return hostPrefix + "server" + servers.size();
+  }
+
+  private SimulatedServer startServer(String name, String rack) {
+    SimulatedServer server = new SimulatedServer(scheduler, network, keyRing, drawSettings(name, getNextHost(), rack));
     servers.add(server);
     return server;
   }
@@ -217,8 +272,7 @@ final class SimulatedCluster {
   }
 
   /** Returns settings small enough that kilobytes of data flush, compact, split and congest. */
-  private ServerSettings drawSettings(int index, String rack) {
-    String name = hostPrefix + "server" + index;
+  private ServerSettings drawSettings(String name, String host, String rack) {
     int runBytes = draw(List.of(4 << 10, 16 << 10, 64 << 10));
     StorageSettings storage =
         new StorageSettings(
@@ -237,7 +291,7 @@ final class SimulatedCluster {
         name,
         rack,
         "1",
-        new Address(name, 1),
+        new Address(host, 1),
         null,
         "",
         coordinators.getAddresses(),

@@ -110,7 +110,7 @@ final class SimulatedFaults {
   private void partitionServer(SimulatedServer server) {
     String prefix = cluster.draw(List.of("", "executor", "executor0", "coordinator"));
     BiPredicate<String, String> outbound =
-        (source, target) -> source.equals(server.getName()) && target.startsWith(prefix);
+        (source, target) -> source.equals(server.getHost()) && target.startsWith(prefix);
     BiPredicate<String, String> inbound = (source, target) -> outbound.test(target, source);
     Runnable heal =
         cluster.network.partition(cluster.draw(List.of(outbound, inbound, outbound.or(inbound))));
@@ -120,7 +120,7 @@ final class SimulatedFaults {
 
   private void resetConnections(SimulatedServer server) {
     for (int count = 0; count < 30; count++) {
-      cluster.network.resetConnections(server.getName());
+      cluster.network.resetConnections(server.getHost());
       scheduler.runFor(cluster.drawDuration(1));
     }
   }

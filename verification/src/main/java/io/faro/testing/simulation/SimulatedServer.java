@@ -39,6 +39,7 @@ final class SimulatedServer {
   private boolean handoffSupported = true;
   private int plannedStopCount;
   private boolean removed;
+private boolean member = true;
   private boolean addressChangePending;
   private boolean restartsSuspended;
   private boolean restartDue;
@@ -55,6 +56,11 @@ final class SimulatedServer {
 
   String getName() {
     return settings.name();
+  }
+
+  /** Returns the name of the machine on the network, which a successor does not share. */
+  String getHost() {
+    return getAddress().host();
   }
 
   String getRack() {
@@ -97,6 +103,15 @@ final class SimulatedServer {
 
   boolean isRemoved() {
     return removed;
+  }
+
+  /** Returns false once the operator has removed or replaced it, even if it still runs. */
+  boolean isMember() {
+    return member && !removed;
+  }
+
+  void endMembership() {
+    member = false;
   }
 
   boolean isRunning() {
@@ -164,14 +179,14 @@ final class SimulatedServer {
 
   /** Kills the process and drops unsynced writes. Peers hear nothing until the machine is back. */
   void losePower() {
-    String name = getName();
+    String name = getHost();
     scheduler.schedule(restartDelay, network.partition((source, target) -> source.equals(name)));
     process.close();
     disks.losePower();
   }
 
   private SimulatedProcess startProcess() {
-    SimulatedProcess newProcess = new SimulatedProcess(scheduler, getName());
+    SimulatedProcess newProcess = new SimulatedProcess(scheduler, getHost());
     newProcess.addExitListener(this::onExit);
     server =
         ShuffleServer.start(
@@ -233,7 +248,7 @@ final class SimulatedServer {
     if (!restartDue) {
       if (addressChangePending) {
         addressChangePending = false;
-        updateSettings(getVersion(), new Address(getName(), getAddress().port() + 1));
+        updateSettings(getVersion(), new Address(getHost(), getAddress().port() + 1));
       }
       process = startProcess();
     }

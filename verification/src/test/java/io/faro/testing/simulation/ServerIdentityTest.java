@@ -1,0 +1,331 @@
+package io.faro.testing.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.client.Application;
+import io.faro.client.ShuffleHandle;
+import io.faro.client.ShuffleSpec;
+import io.faro.core.Durability;
+import io.faro.testing.simulation.SimulatedClient.Shuffle;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.AcquireLockRequest;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ReleaseLockRequest;
+import io.faro.transport.proto.ServerStatus;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server id denotes one history of disks, and a write to any other is noticed. */
+class ServerIdentityTest extends SimulationTestBase {
+  private static final Duration SECOND = Duration.ofSeconds(1);
+
+  private SimulatedCluster cluster;
+  private SimulatedClient driver;
+  private Application application;
+
+  /** The first candidate of the shuffles of {@link #registerShuffle}. */
+  private SimulatedServer server;
+
+  private int nextShuffleId;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverThatIsCutOffFromTheCoordinatorsHearsOfItsRemovalFromPeers(boolean replaced) {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle earlierHandle = registerShuffle(Durability.DISK);
+    ShuffleHandle handle = registerShuffle(Durability.DISK);
+    var unused = cluster.cutOff(server, "coordinator");
+    cluster.waitUntilDead(server);
+    Shuffle earlierShuffle = writeInNewExecutor(earlierHandle);
+    removeOrReplace(replaced);
+    runSeconds(5);
+
+    Shuffle shuffle = writeInNewExecutor(handle);
+    server.destroy();
+
+    assertThat(List.of(earlierShuffle, shuffle)).map(driver::readShuffle).containsOnly("text");
+  }
+
+  @Test
+  void writerAvoidsAServerThatReachesNoOtherNode() {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.DISK);
+    var unused = cluster.cutOff(server, "coordinator", "server");
+    cluster.waitUntilDead(server);
+    cluster.removeServer(server);
+
+    Shuffle shuffle = writeInNewExecutor(handle);
+    server.destroy();
+
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serverCopiesWhatItAcknowledgedAfterItsRemovalBeforeItExits(boolean replaced) {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.DISK);
+    Runnable reconnect = cluster.cutOff(server, "coordinator", "server");
+    cluster.waitUntilDead(server);
+    removeOrReplace(replaced);
+    cluster.getServers().forEach(member -> cluster.cutOff(member, "executor"));
+
+    Shuffle shuffle = writeInNewExecutor(handle);
+    reconnect.run();
+    cluster.waitUntil("the exit", server::isRemoved);
+
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @Test
+  void removedServerExitsAlthoughNoMemberTakesItsBlocks() {
+    startApplication(Topology.withoutRacks(2));
+    writeInNewExecutor(registerShuffle(Durability.DISK));
+    var unused = cluster.cutOff(server, "server");
+
+    cluster.removeServer(server);
+
+    runSeconds(240);
+    assertThat(server.isRunning()).isTrue();
+    runSeconds(120);
+    assertThat(server.isRemoved()).isTrue();
+  }
+
+  @Test
+  void removedHostThatBootsWithoutCoordinatorsTakesNoWrites() {
+    startApplication(Topology.withoutRacks(3));
+    List<ShuffleHandle> handles =
+        IntStream.range(0, 30).mapToObj(index -> registerShuffle(Durability.DISK)).toList();
+    runSeconds(2);
+    server.suspendRestarts();
+    server.losePower();
+    cluster.removeServer(server);
+    runSeconds(3);
+    cluster.coordinators.killAll();
+
+    server.resumeRestarts();
+    for (ShuffleHandle handle : handles) {
+      cluster.scheduler.runFor(Duration.ofMillis(300));
+      writeInNewExecutor(handle);
+      assertThat(cluster.listBlocks(server, handle.getKey(), 1)).allMatch(page -> page.size() == 0);
+    }
+  }
+
+  @Test
+  void lastServerTakesWritesWithoutAnyOtherNode() {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.DISK);
+    cluster.coordinators.killAll();
+    cluster.getServers().stream().skip(1).forEach(SimulatedServer::destroy);
+    cluster.stopServer(server);
+
+    assertThat(driver.readShuffle(writeInNewExecutor(handle))).isEqualTo("text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedHostDoesNotTakeItsNameBack(boolean reboots) {
+    startApplication(Topology.withoutRacks(3));
+    runSeconds(2);
+    server.suspendRestarts();
+    if (reboots) {
+      server.losePower();
+    } else {
+      server.getProcess().pause();
+    }
+    SimulatedServer successor = cluster.addSuccessor(server);
+    cluster.waitUntilHealthy();
+    cluster.stopServer(successor);
+    cluster.waitUntilHealthy();
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    successor.suspendRestarts();
+    cluster.stopServer(successor);
+
+    server.resumeRestarts();
+    server.getProcess().resume();
+    runSeconds(20);
+    successor.resumeRestarts();
+
+    assertThat(server.isRemoved()).isTrue();
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @Test
+  void earlierDisksReturnAtTheSameAddress() {
+    startApplication(Topology.withoutRacks(3));
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    runSeconds(2);
+    Runnable restore = server.getDisks().takeSnapshot();
+    server.erase(SECOND);
+    cluster.waitUntilHealthy();
+
+    server.runAfterNextExit(restore);
+    cluster.stopServer(server);
+    cluster.waitUntilHealthy();
+
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @Test
+  void duplicateNameWinsNeitherAFailoverNorAPlannedRestart() {
+    startApplication(Topology.withoutRacks(3));
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    cluster.addDuplicate(server);
+
+    Runnable reconnect = cluster.cutOff(server, "coordinator");
+    cluster.coordinators.electLeader();
+    runSeconds(6);
+    reconnect.run();
+    server.setRestartDelay(Duration.ofSeconds(60));
+    runSeconds(6);
+    cluster.stopServer(server);
+
+    assertThat(cluster.getStatus(server).getAddress()).isEqualTo(server.getAddress().toString());
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @Test
+  void diskCopyFromAMaintenanceLockStartsARepair() {
+    startApplication(Topology.withoutRacks(3));
+    Runnable restore = snapshotUnderLock();
+    ShuffleHandle handle = registerShuffle(Durability.REPLICATED);
+    writeInNewExecutor(handle);
+
+    server.runAfterNextExit(restore);
+    cluster.stopServer(server);
+
+    RepairMonitor monitor = newMonitor(handle);
+    monitor.waitUntilRepaired();
+    assertThat(monitor.getCheckedBlockCount()).isOne();
+  }
+
+  @Test
+  void plannedRestartAfterAMaintenanceLockStartsNoRepair() {
+    startApplication(Topology.withoutRacks(3));
+    var unused = snapshotUnderLock();
+
+    cluster.stopServer(server);
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.getStatus(server).getRepairEpoch()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyOnADeadPrimaryIsReplacedBeforeTheStatusIsClean(boolean writerKnowsDeath) {
+    startApplication(Topology.withoutRacks(4));
+    ShuffleHandle earlierHandle = registerShuffle(Durability.REPLICATED);
+    ShuffleHandle handle = registerShuffle(Durability.REPLICATED);
+    var unused = cluster.cutOff(server, "coordinator");
+    cluster.waitUntilDead(server);
+    runSeconds(3);
+    SimulatedClient executor = new SimulatedClient(cluster, "executor");
+    if (writerKnowsDeath) {
+      executor.writeShuffle(application.registerShuffle(newSpec(Durability.REPLICATED)), "text");
+      // A link to a dead server is down until a probe, which an earlier write starts.
+      executor.writeShuffle(earlierHandle, "text");
+      runSeconds(1);
+    }
+
+    executor.writeShuffle(handle, "text");
+
+    assertRepairedAfterCrash(handle, server);
+  }
+
+  @Test
+  void copyOnADeadSpareIsReplaced() {
+    startApplication(new Topology(4, List.of("a", "b")));
+    ShuffleHandle handle = registerShuffle(Durability.REPLICATED);
+    List<Integer> primaryIds = handle.getPlacement(0).pinnedServerIds();
+    SimulatedServer spare =
+        cluster.getServers().stream()
+            .filter(other -> !primaryIds.contains(cluster.getStatus(other).getServerId()))
+            .findAny()
+            .orElseThrow();
+    SimulatedServer rackPeer =
+        cluster.getServers().stream()
+            .filter(other -> !other.equals(spare) && other.getRack().equals(spare.getRack()))
+            .findAny()
+            .orElseThrow();
+    var unused = cluster.cutOff(spare, "coordinator");
+    cluster.waitUntilDead(spare);
+    rackPeer.suspendRestarts();
+    cluster.stopServer(rackPeer);
+
+    writeInNewExecutor(handle);
+    rackPeer.resumeRestarts();
+
+    assertRepairedAfterCrash(handle, spare);
+  }
+
+  private void assertRepairedAfterCrash(ShuffleHandle handle, SimulatedServer deadServer) {
+    assertThat(cluster.listBlocks(deadServer, handle.getKey(), 1).get(0).size()).isPositive();
+    deadServer.suspendRestarts();
+    deadServer.getProcess().close();
+    RepairMonitor monitor = newMonitor(handle);
+    monitor.checkWhileDown(
+        monitor.newCheck(), deadServer, MemberStatus.MEMBER_STATUS_DEAD, Duration.ofMinutes(1));
+    assertThat(monitor.getCheckedBlockCount()).isOne();
+  }
+
+  private RepairMonitor newMonitor(ShuffleHandle handle) {
+    return new RepairMonitor(
+        cluster, () -> List.of(new CopyCheck.Shuffle(handle.getKey(), 1, List.of(0L), () -> true)));
+  }
+
+  private Runnable snapshotUnderLock() {
+    AcquireLockRequest acquisition =
+        AcquireLockRequest.newBuilder().addServers(server.getName()).build();
+    cluster.pollUntilClear(
+        () -> cluster.call(AdminMethods.ACQUIRE_LOCK, acquisition).getWaitingReason());
+    Runnable restore = server.getDisks().takeSnapshot();
+    ReleaseLockRequest release =
+        ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
+    cluster.pollUntilClear(
+        () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
+    return restore;
+  }
+
+  private void removeOrReplace(boolean replaced) {
+    if (replaced) {
+      cluster.addSuccessor(server);
+    } else {
+      cluster.removeServer(server);
+    }
+    cluster.waitUntilHealthy();
+  }
+
+  private void startApplication(Topology topology) {
+    cluster = startCluster(topology);
+    server = cluster.getServers().get(0);
+    driver = new SimulatedClient(cluster, "driver");
+    application = driver.registerApplication(cluster);
+  }
+
+  private ShuffleHandle registerShuffle(Durability durability) {
+    runSeconds(2);
+    ServerStatus status = cluster.getStatus(server);
+    return IntStream.range(0, 1000)
+        .mapToObj(index -> application.registerShuffle(newSpec(durability)))
+        .filter(handle -> handle.getPlacement(0).pinnedServerIds().get(0) == status.getServerId())
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private ShuffleSpec newSpec(Durability durability) {
+    return new ShuffleSpec(nextShuffleId++, 1, 0, durability);
+  }
+
+  /** A new executor has only the cluster map of {@code handle}. */
+  private Shuffle writeInNewExecutor(ShuffleHandle handle) {
+    return new SimulatedClient(cluster, "executor" + nextShuffleId++).writeShuffle(handle, "text");
+  }
+
+  private void runSeconds(int seconds) {
+    cluster.scheduler.runFor(Duration.ofSeconds(seconds));
+  }
+}
