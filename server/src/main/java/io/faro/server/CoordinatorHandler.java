@@ -6,6 +6,7 @@ import io.faro.core.placement.Member;
 import io.faro.core.runtime.Futures;
 import io.faro.server.drain.DrainController;
 import io.faro.server.drain.DrainController.State;
+import io.faro.server.membership.MembershipCheck;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;
 import io.faro.storage.ServerIdentity;
@@ -19,11 +20,12 @@ import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.rpc.RpcException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Reports a server's state to the coordinator and applies its orders. On the control loop. */
-final class CoordinatorHandler implements CoordinatorLink.Handler {
+final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipCheck.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorHandler.class);
 
   /** In heartbeat intervals. */
@@ -33,6 +35,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private final Address address;
   private final DrainController drain;
   private final CompletableFuture<Void> ready;
+  private final MembershipCheck membership;
+  private final RemovalExit removalExit;
   private double fleetDirtyFraction;
   private int fleetSampleAge = MAX_FLEET_SAMPLE_AGE;
 
@@ -46,16 +50,26 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   private String targetVersion = "";
   private String refusal = "";
 
-  /** Creates a handler that completes {@code ready} when a new server has its identity. */
+  /** Creates a handler that completes {@code ready} when the server has checked its membership. */
   CoordinatorHandler(
       ServerComponents state,
       Address address,
       DrainController drain,
-      CompletableFuture<Void> ready) {
+      CompletableFuture<Void> ready,
+      Supplier<CompletableFuture<ClusterMap>> mapSource) {
     this.state = state;
     this.address = address;
     this.drain = drain;
     this.ready = ready;
+    this.membership =
+        new MembershipCheck(
+            state.loop,
+            state.forwardConnections,
+            state.confirmedMap,
+            state.getIdentity().serverId(),
+            address,
+            this);
+    this.removalExit = new RemovalExit(state, drain, mapSource);
     this.standbyReleaseDue = state.store.getRecoveryResult().restoredBuffer();
   }
 
@@ -84,6 +98,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
         .setIncarnation(state.incarnation)
         .setRecoveredIncarnation(state.store.getRecoveryResult().recoveredIncarnation())
         .setMaxDiskFormat(BlockStore.DISK_FORMAT)
+        .setConfirmedMapVersion(state.confirmedMap.get().getVersion())
+        .setConfirmedIncarnation(state.confirmedMap.isOfThisIncarnation())
+        .setResumeCount(state.stopToken.getResumeCount())
         .build();
   }
 
@@ -93,6 +110,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
     LOG.info(
         "Registered with server id {} of cluster {}", assigned.serverId(), assigned.clusterId());
     if (assigned.equals(state.getIdentity())) {
+      membership.recordRegistration(assigned.serverId());
       return CompletableFuture.completedFuture(null);
     }
     return state
@@ -101,7 +119,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
         .thenRunAsync(
             () -> {
               state.setIdentity(assigned);
-              ready.complete(null);
+              membership.recordRegistration(assigned.serverId());
             },
             state.loop);
   }
@@ -130,6 +148,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setFailure(drain.getFailure())
+            .setResumeCount(state.stopToken.getResumeCount())
             .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)
             .setLossCount(state.storeEvents.getLossCount());
     if (withInventory) {
@@ -141,6 +160,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
     state.storeEvents.markReported(request.getLossCount());
+    state.stopToken.markReported(request.getResumeCount());
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
     ClusterMap map =
@@ -149,6 +169,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
       mapReceived = true;
       state.setClusterMap(map);
     }
+    membership.recordHeartbeat(state.getClusterMap());
     state.setSilentServerIds(response.getSilentServerIdsList());
     state.handlers.setCoordinatorAddresses(response.getCoordinatorAddressesList());
     if (standbyReleaseDue) {
@@ -165,20 +186,44 @@ final class CoordinatorHandler implements CoordinatorLink.Handler {
 
   @Override
   public void onRefused(RpcException failure) {
+    if (drain.getState() == State.EXITING) {
+      // The port is closing. The next start is refused too, and copies the blocks.
+      return;
+    }
     LOG.error("Stopping, because the cluster has removed this server: {}", failure.getMessage());
     refusal = Futures.describeFailure(failure);
-    drain.requestExit();
+    removalExit.start();
+    membership.recordRefusal();
   }
 
   @Override
   public void onRegistrationRejected(RpcException failure) {
-    // A server that is not ready has no identity and no blocks, so its start fails.
-    ready.completeExceptionally(failure);
+    // A server without an identity has no blocks, so its start fails.
+    if (state.getIdentity().serverId() == 0) {
+      ready.completeExceptionally(failure);
+    }
+  }
+
+  @Override
+  public void onStateChanged(MembershipCheck.State newState) {
+    state.setMembership(newState);
+    if (state.getIdentity().serverId() != 0) {
+      ready.complete(null);
+    }
+  }
+
+  @Override
+  public void onExcludingMap(ClusterMap map) {
+    if (map.getVersion() > state.getClusterMap().getVersion()) {
+      mapReceived = false;
+      state.setClusterMap(map);
+    }
   }
 
   /** Samples the load and renews the cache handoff. Call it once a heartbeat interval. */
   void tick() {
     state.cacheHandoff.tick();
+    membership.tick();
     StorageStatistics statistics = state.store.getStatistics();
     fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);
     // Without a current figure the fleet counts as full, which splits nothing.

@@ -1,8 +1,11 @@
 package io.faro.server;
 
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
 import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
@@ -35,7 +38,7 @@ final class CoordinatorLink {
 
     void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response);
 
-    /** Its own cluster has removed or replaced this server. Nothing more is sent. */
+    /** Its own cluster has removed or replaced this server. No heartbeat follows. */
     void onRefused(RpcException refusal);
 
     /** The coordinators do not accept this server's registration. It is sent again. */
@@ -88,6 +91,18 @@ final class CoordinatorLink {
       sendRequest();
     }
     return isReachable() ? exchange : CompletableFuture.completedFuture(null);
+  }
+
+  /** Returns the leader's map if it is newer than {@code knownVersion}, or else the empty map. */
+  CompletableFuture<ClusterMap> fetchClusterMap(String clusterId, long knownVersion) {
+    ClusterMapRequest request =
+        ClusterMapRequest.newBuilder()
+            .setClusterId(clusterId)
+            .setKnownVersion(knownVersion)
+            .build();
+    return coordinator
+        .call(Methods.GET_CLUSTER_MAP, request, HEARTBEAT_TIMEOUT)
+        .thenApply(response -> ProtoConversions.decodeClusterMap(response.getMemberList()));
   }
 
   /** Returns whether the server is registered and its last request was answered. */
@@ -163,10 +178,11 @@ final class CoordinatorLink {
 
   private void onFailure(RpcException failure) {
     if (failure.getCode() == ErrorCode.ERROR_CODE_SERVER_REMOVED) {
-      close();
+      running = false;
       handler.onRefused(failure);
     } else if (failure.getCode() == ErrorCode.ERROR_CODE_NOT_FOUND && registered) {
       registered = false;
+      resendAtOnce = true;
     } else if (failure.getCode() == ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
       reachable = false;
       String cause = failure.getError().getMessage();

@@ -41,8 +41,9 @@ final class DrainActions implements DrainController.Actions {
 
   @Override
   public CompletableFuture<Void> flush() {
+    long stopToken = state.stopToken.use();
     return limitWait(state.handlers.pushes.getIdleFuture(), ADMITTED_PUSH_TIMEOUT)
-        .thenCompose(ignored -> state.store.stop(state.incarnation));
+        .thenCompose(ignored -> state.store.stop(stopToken));
   }
 
   @Override
@@ -52,14 +53,22 @@ final class DrainActions implements DrainController.Actions {
 
   @Override
   public boolean isEvacuated() {
-    RepairService.Progress progress = state.getRepairProgress();
-    return state.getIdentity().serverId() == 0
-        || (progress.leaving() && progress.pendingBytes() == 0);
+    return state.isEvacuated();
   }
 
   @Override
   public CompletableFuture<Void> resume() {
-    return state.store.resume();
+    state.stopToken.revoke();
+    return heartbeatSender
+        .get()
+        .thenComposeAsync(
+            ignored ->
+                state.stopToken.isReported()
+                    ? state.store.resume()
+                    : CompletableFuture.failedFuture(
+                        new IllegalStateException(
+                            "no coordinator has recorded the end of the drain")),
+            state.loop);
   }
 
   @Override
@@ -84,7 +93,7 @@ final class DrainActions implements DrainController.Actions {
   private CompletableFuture<Void> saveLastRepairedMap() {
     RepairService.Progress progress = state.repair.getProgress();
     ClusterMap map = progress.pendingBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap();
-    return limitWait(mapFile.save(state.incarnation, map), MAP_SAVE_TIMEOUT);
+    return limitWait(mapFile.save(state.stopToken.get(), map), MAP_SAVE_TIMEOUT);
   }
 
   /** Returns a future that completes on the loop when {@code step} ends or its time is up. */

@@ -7,6 +7,8 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.server.cache.CacheHandoff;
 import io.faro.server.drain.DrainController.State;
+import io.faro.server.membership.ConfirmedMap;
+import io.faro.server.membership.MembershipCheck;
 import io.faro.server.metrics.Counter;
 import io.faro.server.metrics.Counters;
 import io.faro.server.metrics.ServerStatus;
@@ -40,25 +42,32 @@ final class ServerComponents {
 
   /** What a server has after the recovery of its directories. */
   record Recovered(
-      BlockStore store, StoreEvents events, LastRepairedMapFile mapFile, ClusterMap accountedMap) {}
+      BlockStore store,
+      StoreEvents events,
+      LastRepairedMapFile mapFile,
+      ClusterMap accountedMap,
+      ConfirmedMap confirmedMap) {}
 
   final ServerSettings settings;
   final EventLoop loop;
   final BlockStore store;
   final StoreEvents storeEvents;
   final long incarnation;
+  final StopToken stopToken;
+  final ConfirmedMap confirmedMap;
   final RepairService repair;
   final CacheHandoff cacheHandoff;
   final RequestHandlers handlers;
   final RpcServer rpcServer;
 
   private final Counters counters = new Counters();
-  private final ConnectionPool forwardConnections;
+  final ConnectionPool forwardConnections;
   private final Forwarder forwarder;
   private volatile ServerIdentity identity;
   private ClusterMap clusterMap;
   private Runnable repairObserver = () -> {};
   private State drainState = State.RUNNING;
+  private MembershipCheck.State membership = MembershipCheck.State.MEMBER;
 
   ServerComponents(
       ServerSettings settings,
@@ -72,6 +81,8 @@ final class ServerComponents {
     this.store = recovered.store;
     this.storeEvents = recovered.events;
     this.incarnation = platform.getRandom().nextLong(1, Long.MAX_VALUE);
+    this.stopToken = new StopToken(incarnation);
+    this.confirmedMap = recovered.confirmedMap;
     this.identity = ServerIdentity.UNASSIGNED;
     this.clusterMap = recovered.accountedMap;
     RpcClient peerClient =
@@ -147,6 +158,17 @@ final class ServerComponents {
     cacheHandoff.setDraining(newState != State.RUNNING);
   }
 
+  void setMembership(MembershipCheck.State newMembership) {
+    membership = newMembership;
+    boolean isolationChanged =
+        handlers.phase.setIsolated(membership == MembershipCheck.State.ISOLATED);
+    // As for a decommission, the pushes must end before the copy can count as complete.
+    if (!updatePhase() && isolationChanged) {
+      rpcServer.broadcast(Methods.PHASE_CHANGED, handlers.phase.toNotice());
+    }
+    repair.setExcluded(membership == MembershipCheck.State.EXCLUDED);
+  }
+
   /** Passes the coordinator's list of silent servers to every connection if it has changed. */
   void setSilentServerIds(List<Integer> serverIds) {
     if (handlers.phase.setSilentServerIds(serverIds)) {
@@ -197,6 +219,16 @@ final class ServerComponents {
         : progress;
   }
 
+  /** Returns whether the server is leaving, and its peers have every block. */
+  boolean isEvacuated() {
+    RepairService.Progress progress = getRepairProgress();
+    return identity.serverId() == 0 || (progress.leaving() && progress.pendingBytes() == 0);
+  }
+
+  long getRepairedBytes() {
+    return counters.get(Counter.REPAIRED_BYTES);
+  }
+
   /** Thread-safe. */
   void close() {
     rpcServer.close();
@@ -218,11 +250,12 @@ final class ServerComponents {
   }
 
   private WriteRefusal computeWriteRefusal() {
-    if (drainState != State.RUNNING) {
+    if (drainState != State.RUNNING || membership == MembershipCheck.State.UNCONFIRMED) {
       return WriteRefusal.WRITE_REFUSAL_DRAINING;
     }
     Member self = clusterMap.findMember(identity.serverId());
-    if (self != null && self.status() == Member.Status.DECOMMISSIONING) {
+    if (membership == MembershipCheck.State.EXCLUDED
+        || (self != null && self.status() == Member.Status.DECOMMISSIONING)) {
       return WriteRefusal.WRITE_REFUSAL_DECOMMISSIONING;
     }
     List<DiskStatus.State> states = store.listDisks().stream().map(DiskStatus::state).toList();

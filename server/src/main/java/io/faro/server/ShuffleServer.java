@@ -1,10 +1,13 @@
 package io.faro.server;
 
 import io.faro.core.Address;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.server.ServerComponents.Recovered;
 import io.faro.server.drain.DrainController;
+import io.faro.server.membership.ConfirmedMap;
+import io.faro.server.membership.MembershipCheck;
 import io.faro.server.metrics.ServerStatus;
 import io.faro.server.read.ReadProgress;
 import io.faro.server.repair.LastRepairedMapFile;
@@ -79,7 +82,12 @@ public final class ShuffleServer implements AutoCloseable {
         .thenCompose(
             store -> {
               LastRepairedMapFile mapFile = new LastRepairedMapFile(platform, files, store);
-              return mapFile.load().thenApply(map -> new Recovered(store, events, mapFile, map));
+              return mapFile
+                  .load()
+                  .thenCombine(
+                      ConfirmedMap.load(platform, files, store),
+                      (map, confirmedMap) ->
+                          new Recovered(store, events, mapFile, map, confirmedMap));
             })
         .thenComposeAsync(
             recovered -> {
@@ -102,12 +110,14 @@ public final class ShuffleServer implements AutoCloseable {
     this.state = state;
     state.handlers.service.handle(
         Methods.GET_LOAD, call -> call.completeWith(getStatus().thenApply(ServerStatus::toLoad)));
+    state.setMembership(MembershipCheck.State.UNCONFIRMED);
     Address boundAddress = state.listen();
     address = Objects.requireNonNullElse(settings.advertisedAddress(), boundAddress);
     drain =
         new DrainController(
             loop, new DrainActions(state, mapFile, this::sendHeartbeat, this::terminate));
-    coordinatorHandler = new CoordinatorHandler(state, address, drain, ready);
+    coordinatorHandler =
+        new CoordinatorHandler(state, address, drain, ready, this::fetchClusterMap);
     link = new CoordinatorLink(client, loop, settings, coordinatorHandler);
     timers =
         List.of(
@@ -132,7 +142,8 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   /**
-   * Completes when the server has an identity, and so answers reads. Fails if it is refused one.
+   * Completes when the server has an identity and has checked its membership, which takes a few
+   * seconds without a coordinator. Fails if it is refused an identity.
    */
   public CompletableFuture<Void> getReadyFuture() {
     return ready;
@@ -184,9 +195,6 @@ public final class ShuffleServer implements AutoCloseable {
     state.subscribeToRepair(this::sendHeartbeat);
     link.start();
 
-    if (getServerId() != 0) {
-      ready.complete(null);
-    }
     return this;
   }
 
@@ -202,12 +210,17 @@ public final class ShuffleServer implements AutoCloseable {
     return link.sendHeartbeat();
   }
 
+  private CompletableFuture<ClusterMap> fetchClusterMap() {
+    return link.fetchClusterMap(
+        state.getIdentity().clusterId(), state.getClusterMap().getVersion());
+  }
+
   private void terminate() {
     Termination outcome = coordinatorHandler.getTermination();
     boolean keepBuffer =
         outcome.refusal().isEmpty() && (restartExpected || coordinatorHandler.isRestartOrdered());
     (keepBuffer
-            ? state.store.handOverBuffer(state.incarnation)
+            ? state.store.handOverBuffer(state.stopToken.get())
             : CompletableFuture.<Void>completedFuture(null))
         .whenCompleteAsync(
             (ignored, failure) -> {

@@ -132,10 +132,14 @@ public final class Membership {
     boolean drained =
         request.getDrained() || request.getPhase() == ServerPhase.SERVER_PHASE_RESTARTING;
     boolean lostBlocks = request.getLossCount() > server.getLossCount();
-    if (!server.getDead() && server.getDrained() == drained && !lostBlocks) {
+    boolean resumed = request.getResumeCount() > server.getRegistration().getResumeCount();
+    if (!server.getDead() && server.getDrained() == drained && !lostBlocks && !resumed) {
       return server;
     }
     ServerRecord.Builder updated = server.toBuilder().setDead(false).setDrained(drained);
+    if (resumed) {
+      updated.getRegistrationBuilder().setResumeCount(request.getResumeCount());
+    }
     if (lostBlocks) {
       raiseRepairEpoch(updated.setLossCount(request.getLossCount()));
     }
@@ -405,33 +409,35 @@ public final class Membership {
 
   private void startIncarnation(
       ServerRecord server, RegisterServerRequest request, String address) {
-    if (request.getIncarnation() == server.getPreviousIncarnation()) {
-      throw Checks.newRemovalFailure(
-          "a later process has registered as server '%s' at %s"
-              .formatted(getName(server), server.getMember().getAddress()));
-    }
-    if (isLive(server)
-        && !server.getDrained()
-        && !server.getMember().getAddress().equals(address)) {
-      throw Checks.newUnavailableFailure(
-          "a server named '%s' is running at %s; names must be unique"
-              .formatted(getName(server), server.getMember().getAddress()));
-    }
+    SuccessionCheck.checkSuccession(server, request, mayBeServing(server));
     long lastIncarnation = server.getRegistration().getIncarnation();
+    long stopToken = lastIncarnation + server.getRegistration().getResumeCount();
     ServerRecord.Builder updated =
         server.toBuilder()
             .setRegistration(request)
             .setPreviousIncarnation(lastIncarnation)
-            .setCleanStart(request.getRecoveredIncarnation() == lastIncarnation)
+            .setCleanStart(request.getRecoveredIncarnation() == stopToken)
             .setLossCount(0)
             .setDead(false)
             .setDrained(false);
     updated.getMemberBuilder().setAddress(address);
     if (!updated.getCleanStart()) {
       raiseRepairEpoch(updated);
+      if (SuccessionCheck.changesDirectories(server, request)) {
+        updated.setReplacementMapVersion(updated.getMember().getRepairEpoch());
+      }
     }
     resetActivity(getId(server));
     putServer(updated);
+  }
+
+  /** A new leader has no heartbeat yet even of a running server. */
+  private boolean mayBeServing(ServerRecord server) {
+    boolean awaited =
+        !server.getDead()
+            && reconnectingServerIds.contains(getId(server))
+            && getSilenceMillis(server) < settings.deadTimeout().toMillis();
+    return !server.getDrained() && (isLive(server) || awaited);
   }
 
   /** An epoch is a map version, so that it also rises across a recovery from quorum loss. */

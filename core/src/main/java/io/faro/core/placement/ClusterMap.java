@@ -18,6 +18,7 @@ public final class ClusterMap {
   private final long version;
   private final long recoveryVersion;
   private final int topologyHash;
+  private final int failureHash;
   private final List<Member> members;
   private final Map<Integer, Member> membersById = new HashMap<>();
 
@@ -36,11 +37,15 @@ public final class ClusterMap {
     this.members = members.stream().sorted(Comparator.comparingInt(Member::serverId)).toList();
     members.forEach(member -> membersById.put(member.serverId(), member));
     long hash = 0;
+    long epochHash = 0;
     for (Member member : this.members) {
       hash = Hashing.combine(Hashing.combine(hash, member.serverId()), member.domain());
       hash = Hashing.combine(hash, member.rackHash());
+      epochHash = Hashing.combine(epochHash, member.repairEpoch());
+      epochHash = Hashing.combine(epochHash, member.status() == Member.Status.DEAD ? 1 : 0);
     }
     this.topologyHash = (int) hash | 1;
+    this.failureHash = (int) epochHash | 1;
   }
 
   public long getVersion() {
@@ -57,6 +62,14 @@ public final class ClusterMap {
    */
   public int getTopologyHash() {
     return topologyHash;
+  }
+
+  /**
+   * Returns an odd hash of all that records a failure: the members' repair epochs, and which of
+   * them are dead. It is part of the wire format.
+   */
+  public int getFailureHash() {
+    return failureHash;
   }
 
   /**

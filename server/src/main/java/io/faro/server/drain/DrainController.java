@@ -49,6 +49,7 @@ public final class DrainController {
   private State state = State.RUNNING;
   private boolean exitRequested;
   private boolean holdRequested;
+  private boolean exitBlocked;
   private boolean stepInProgress;
   private String failure = "";
 
@@ -67,6 +68,16 @@ public final class DrainController {
   public void setHold(boolean hold) {
     holdRequested = hold;
     advanceState();
+  }
+
+  /** While {@code blocked} is set, a requested exit waits after the flush. Reads continue. */
+  public void setExitBlocked(boolean blocked) {
+    exitBlocked = blocked;
+    advanceState();
+  }
+
+  public boolean isExitBlocked() {
+    return exitBlocked;
   }
 
   public boolean isExitRequested() {
@@ -92,7 +103,7 @@ public final class DrainController {
       }
     } else if (state != State.DRAINED) {
       flush();
-    } else if (exitRequested) {
+    } else if (exitRequested && !exitBlocked) {
       enterState(State.EXITING);
       actions.exit();
     }

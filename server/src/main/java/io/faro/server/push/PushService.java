@@ -349,8 +349,8 @@ public final class PushService {
             call.getRequest().getSync() && slice.placement().durability() == Durability.REPLICATED;
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
-        int topologyHash = call.getRequest().getSlices(index).getTopologyHash();
-        long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, topologyHash);
+        PushSlice header = call.getRequest().getSlices(index);
+        long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, header);
         response.setMapVersion(Math.max(mapVersion, response.getMapVersion()));
         int splitLevel =
             hotGroups.recordSlice(

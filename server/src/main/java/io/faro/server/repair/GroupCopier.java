@@ -31,7 +31,7 @@ final class GroupCopier {
   private final StoredGroup group;
   private final Goal goal;
   private final boolean leaving;
-  private final int topologyHash;
+  private final PeerClient.MapHashes hashes;
   private boolean listingIncomplete;
   private String lastProblem = "no live server in another domain";
 
@@ -40,14 +40,14 @@ final class GroupCopier {
    *
    * @param leaving whether this server's copies are about to disappear; a peer that is itself
    *     stopping then does not count, or two servers could each rely on the other
-   * @param topologyHash the {@code topology_hash} of the pushes
    */
-  GroupCopier(Context context, StoredGroup group, Goal goal, boolean leaving, int topologyHash) {
+  GroupCopier(
+      Context context, StoredGroup group, Goal goal, boolean leaving, PeerClient.MapHashes hashes) {
     this.context = context;
     this.group = group;
     this.goal = goal;
     this.leaving = leaving;
-    this.topologyHash = topologyHash;
+    this.hashes = hashes;
   }
 
   /** Completes when every block that the store had at the start meets the goal. */
@@ -195,7 +195,7 @@ final class GroupCopier {
     return context
         .throttle
         .acquire(byteCount)
-        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), topologyHash))
+        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), hashes))
         .thenApply(
             accepted -> {
               if (accepted) {

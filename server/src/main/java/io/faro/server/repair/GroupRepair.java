@@ -66,13 +66,21 @@ final class GroupRepair {
   }
 
   private CompletableFuture<Void> copyGroup(Goal goal) {
+    // A process that is no member may exit without its goal, so the receivers must check.
     int topologyHash =
-        RepairPolicy.countsTemporaryCandidate(watched, self, goal)
+        map.findMember(self.serverId()) == null
+                || RepairPolicy.countsTemporaryCandidate(watched, self, goal)
             ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
             : map.getTopologyHash();
     return goal.copyCount() > 0 && goal.peers().isEmpty()
         ? CompletableFuture.failedFuture(
             new IllegalArgumentException("no live server in another domain"))
-        : new GroupCopier(context, group, goal, leaving, topologyHash).run();
+        : new GroupCopier(
+                context,
+                group,
+                goal,
+                leaving,
+                new PeerClient.MapHashes(topologyHash, map.getFailureHash()))
+            .run();
   }
 }

@@ -34,6 +34,9 @@ final class PeerClient implements AutoCloseable {
   /** Without it, every group would wait for its own connection timeout. */
   private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
 
+  /** The {@code topology_hash} and {@code failure_hash} of a push. */
+  record MapHashes(int topologyHash, int failureHash) {}
+
   private final EventLoop loop;
   private final ConnectionPool pool;
   private final Map<Member, Throwable> recentConnectFailures = new HashMap<>();
@@ -87,7 +90,7 @@ final class PeerClient implements AutoCloseable {
    * result is false, and no block is stored, if the peer has deleted one of their attempts.
    */
   CompletableFuture<Boolean> push(
-      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, int topologyHash) {
+      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, MapHashes hashes) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -100,7 +103,8 @@ final class PeerClient implements AutoCloseable {
             .addSlices(
                 PushSlice.newBuilder()
                     .setPlacement(ProtoConversions.toProto(group.placement()))
-                    .setTopologyHash(sync ? 0 : topologyHash)
+                    .setTopologyHash(sync ? 0 : hashes.topologyHash)
+                    .setFailureHash(hashes.failureHash)
                     .setByteCount(blocks.readableBytes()));
     return connectToPeer(peer)
         .thenCompose(

@@ -2,7 +2,6 @@ package io.faro.server.repair;
 
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
-import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -71,20 +70,6 @@ final class RepairPolicy {
     return Separation.RACK_AND_DOMAIN.listPaired(liveMembers).isEmpty()
         ? Separation.DOMAIN
         : Separation.RACK_AND_DOMAIN;
-  }
-
-  /**
-   * Returns whether a writer tries a dead server: one of the primaries, or one that precedes the
-   * first independent pair of live candidates.
-   */
-  static boolean writerTriesDeadServer(List<Member> watched) {
-    for (int index = 0; index < watched.size(); index++) {
-      if (isDead(watched.get(index))) {
-        return index < GroupPlacement.PRIMARY_CANDIDATE_COUNT
-            || selectSeparation(watched.subList(0, index)) == Separation.DOMAIN;
-      }
-    }
-    return false;
   }
 
   /**

@@ -120,26 +120,6 @@ final class RepairQueue {
     }
   }
 
-  /**
-   * Marks the groups that were appended to while a candidate that writers try is dead. That server
-   * may be cut off from the coordinators only and still take writes, and its later loss would not
-   * change the map.
-   */
-  void markGroupsWithDeadCandidate() {
-    ClusterMap map = accountedMap;
-    if (map == null) {
-      return;
-    }
-    for (Entry entry : entries.values()) {
-      if (!entry.pending
-          && entry.group.placement().durability() == Durability.REPLICATED
-          && entry.group.version() != entry.copiedVersion
-          && RepairPolicy.writerTriesDeadServer(MapChange.listWatched(entry.group, map))) {
-        markPending(entry);
-      }
-    }
-  }
-
   /** Returns the next pass, whose group is not offered again before it is finished or released. */
   @Nullable Pass startPass() {
     if (runnableEntries.isEmpty()) {

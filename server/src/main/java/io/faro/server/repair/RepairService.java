@@ -1,6 +1,10 @@
 package io.faro.server.repair;
 
+import io.faro.core.Address;
+import io.faro.core.Durability;
+import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
@@ -9,6 +13,7 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageStatistics;
 import io.faro.storage.StoredGroup;
+import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
@@ -34,7 +39,10 @@ public final class RepairService implements AutoCloseable {
   private static final Duration SCAN_DELAY = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
-  private static final Duration DEAD_SERVER_RECHECK_INTERVAL = Duration.ofSeconds(20);
+
+  /** Stands for a process that its server id no longer names. Any member may take its blocks. */
+  private static final Member NON_MEMBER =
+      new Member(0, new Address("", 0), -1, Member.Status.DECOMMISSIONING, 0);
 
   /** The rate limit and the size of one push. */
   public record Settings(long maxBytesPerSecond, int batchBytes) {}
@@ -58,13 +66,16 @@ public final class RepairService implements AutoCloseable {
   private final GroupCopier.Context context;
   private final RepairQueue queue;
   private final Runnable onSettled;
-  private final EventLoop.Timer recheckTimer;
+
   private final AtomicBoolean scanScheduled = new AtomicBoolean();
 
   /** Bytes that need a copy and were appended after the last scan. */
   private final AtomicLong unscannedBytes = new AtomicLong();
 
-  /** The groups that got a slice with another topology hash after the last scan. Its own lock. */
+  /**
+   * The groups that got a slice whose other copy may be misplaced, after the last scan. Its own
+   * lock.
+   */
   private final Set<RepairQueue.Key> misplacedGroups = new LinkedHashSet<>();
 
   /** They become backlog after the next scan, unless a deletion of their group failed them. */
@@ -75,6 +86,7 @@ public final class RepairService implements AutoCloseable {
   private volatile boolean leaving;
   private volatile ClusterMap clusterMap = ClusterMap.EMPTY;
   private boolean evacuating;
+  private boolean excluded;
   private int runningPassCount;
   private boolean warningSuppressed;
   private boolean closed;
@@ -107,8 +119,6 @@ public final class RepairService implements AutoCloseable {
     this.context =
         new GroupCopier.Context(
             store, new PeerClient(client, loop), throttle, loop, settings.batchBytes());
-    this.recheckTimer =
-        loop.scheduleRepeating(DEAD_SERVER_RECHECK_INTERVAL, this::recheckGroupsWithDeadCandidate);
   }
 
   public void updateClusterMap(ClusterMap map, int ownServerId) {
@@ -132,16 +142,27 @@ public final class RepairService implements AutoCloseable {
         });
   }
 
+  /** Sets whether the cluster has removed or replaced this process, which then copies away too. */
+  public void setExcluded(boolean value) {
+    loop.execute(
+        () -> {
+          if (excluded != value) {
+            excluded = value;
+            scanGroups();
+          }
+        });
+  }
+
   /**
    * Notes a stored slice. It is cheap for the usual slice, which needs no further copy.
    *
-   * @param topologyHash the slice's {@code topology_hash}
-   * @return the version of this server's cluster map if its hash is another; otherwise 0
+   * @param header the slice as the sender described it
+   * @return the version of this server's cluster map if the sender's may be another; otherwise 0
    */
   public long recordAppend(
-      long applicationId, PayloadSlice slice, boolean singleCopy, int topologyHash) {
+      long applicationId, PayloadSlice slice, boolean singleCopy, PushSlice header) {
     ClusterMap map = clusterMap;
-    boolean misplaced = topologyHash != 0 && topologyHash != map.getTopologyHash();
+    boolean misplaced = mayBeMisplaced(applicationId, slice.placement(), header, map);
     if (misplaced) {
       synchronized (misplacedGroups) {
         misplacedGroups.add(new RepairQueue.Key(applicationId, slice.placement()));
@@ -165,9 +186,34 @@ public final class RepairService implements AutoCloseable {
 
   @Override
   public void close() {
-    recheckTimer.cancel();
+
     context.peers().close();
     loop.execute(() -> closed = true);
+  }
+
+  /**
+   * Returns whether the slice's other copy may be on a server whose loss this one would not notice.
+   * That includes one that has already failed: a dead server may be cut off from the coordinators
+   * only and still take writes, and its crash does not change the map again.
+   */
+  private static boolean mayBeMisplaced(
+      long applicationId, GroupPlacement placement, PushSlice header, ClusterMap map) {
+    if (placement.durability() == Durability.DISK) {
+      return false;
+    }
+    if (header.getTopologyHash() != 0 && header.getTopologyHash() != map.getTopologyHash()) {
+      return true;
+    }
+    return header.getFailureHash() != 0
+        ? header.getFailureHash() != map.getFailureHash()
+        : map.getMembers().stream().anyMatch(RepairPolicy::isDead)
+            && RepairPolicy.listWatched(CandidateOrder.compute(applicationId, placement, map))
+                .stream()
+                .anyMatch(RepairPolicy::isDead);
+  }
+
+  private @Nullable Member findSelf() {
+    return excluded ? NON_MEMBER : clusterMap.findMember(serverId);
   }
 
   private void scheduleScan() {
@@ -182,7 +228,7 @@ public final class RepairService implements AutoCloseable {
   }
 
   private void scanGroups() {
-    Member self = clusterMap.findMember(serverId);
+    Member self = findSelf();
     if (self == null || closed) {
       return;
     }
@@ -191,7 +237,7 @@ public final class RepairService implements AutoCloseable {
     long scannedBytes = unscannedBytes.get();
     List<RepairQueue.Key> misplacedKeys = takeMisplacedGroups();
     // The remaining copy is safe from a second crash as soon as it is on disk.
-    queue.update(store.listGroups(), clusterMap, serverId, leaving).stream()
+    queue.update(store.listGroups(), clusterMap, self.serverId(), leaving).stream()
         .map(StoredGroup::getShuffle)
         .distinct()
         .forEach(store::flush);
@@ -213,17 +259,8 @@ public final class RepairService implements AutoCloseable {
     }
   }
 
-  private void recheckGroupsWithDeadCandidate() {
-    if (clusterMap.getMembers().stream().anyMatch(RepairPolicy::isDead)) {
-      scanGroups();
-      queue.markGroupsWithDeadCandidate();
-      publishProgress();
-      startPasses();
-    }
-  }
-
   private void startPasses() {
-    Member self = clusterMap.findMember(serverId);
+    Member self = findSelf();
     while (self != null && !closed && runningPassCount < MAX_CONCURRENT_PASSES) {
       Pass pass = queue.startPass();
       if (pass == null) {

@@ -14,6 +14,7 @@ public final class PhaseState {
   private volatile State state =
       new State(ServerPhase.SERVER_PHASE_RECOVERING, WriteRefusal.WRITE_REFUSAL_NONE);
   private volatile long startMapVersion;
+  private volatile boolean isolated;
   private volatile List<Integer> silentServerIds = List.of();
 
   public void setStartMapVersion(long version) {
@@ -43,12 +44,20 @@ public final class PhaseState {
     return changed;
   }
 
+  /** Sets whether writers should avoid the server, and returns whether that changed. */
+  public boolean setIsolated(boolean value) {
+    boolean changed = isolated != value;
+    isolated = value;
+    return changed;
+  }
+
   public PhaseNotice toNotice() {
     State current = state;
     return PhaseNotice.newBuilder()
         .setPhase(current.phase)
         .setWriteRefusal(current.refusal)
         .setStartMapVersion(startMapVersion)
+        .setIsolated(isolated)
         .addAllSilentServerIds(silentServerIds)
         .build();
   }

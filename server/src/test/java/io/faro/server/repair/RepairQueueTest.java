@@ -157,22 +157,6 @@ class RepairQueueTest {
   }
 
   @Test
-  void rechecksOnlyGroupsThatGrewWhileAPrimaryCandidateIsDead() {
-    List<Member> members = new ArrayList<>(MAP.getMembers());
-    members.set(1, new Member(2, new Address("server", 2), 2, Member.Status.DEAD, 0));
-    ClusterMap map = new ClusterMap(2, members);
-    queue.update(List.of(GROUP), map, 1, false);
-    queue.finishPass(queue.startPass());
-    queue.markGroupsWithDeadCandidate();
-    assertThat(queue.getPendingBytes()).isZero();
-
-    queue.update(List.of(newGroup(2)), map, 1, false);
-    queue.markGroupsWithDeadCandidate();
-
-    assertThat(queue.startPass().group().version()).isEqualTo(2);
-  }
-
-  @Test
   void unwatchedHolderNeedsTwoCopiesOnWatchedCandidates() {
     Member self = ORDER.get(50);
 

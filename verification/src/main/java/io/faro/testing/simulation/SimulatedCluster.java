@@ -1,10 +1,5 @@
 package io.faro.testing.simulation;
 
-import java.util.Comparator;
-import java.util.function.BiPredicate;
-import java.util.stream.Stream;
-import io.faro.transport.proto.MemberStatus;
-import io.faro.transport.proto.RemoveServerRequest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
@@ -27,6 +22,8 @@ import io.faro.transport.net.Network;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
+import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
@@ -35,12 +32,15 @@ import io.faro.transport.rpc.RpcConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Servers, coordinators and an operator's connection. Its waits advance simulated time. */
 final class SimulatedCluster {
@@ -108,7 +108,10 @@ final class SimulatedCluster {
   }
 
   SimulatedServer getServer(String name) {
-    return servers.stream().filter(server -> server.getName().equals(name)).max(Comparator.comparing(SimulatedServer::isMember)).orElseThrow();
+    return servers.stream()
+        .filter(server -> server.getName().equals(name))
+        .max(Comparator.comparing(SimulatedServer::isMember))
+        .orElseThrow();
   }
 
   SimulatedServer addServer() {
@@ -132,7 +135,9 @@ final class SimulatedCluster {
     return duplicate;
   }
 
-  /** Cuts {@code server} off from the hosts with one of {@code prefixes}, until the result is run. */
+  /**
+   * Cuts {@code server} off from the hosts with one of {@code prefixes}, until the result is run.
+   */
   Runnable cutOff(SimulatedServer server, String... prefixes) {
     BiPredicate<String, String> outbound =
         (source, target) ->
@@ -167,7 +172,8 @@ final class SimulatedCluster {
   }
 
   private SimulatedServer startServer(String name, String rack) {
-    SimulatedServer server = new SimulatedServer(scheduler, network, keyRing, drawSettings(name, getNextHost(), rack));
+    SimulatedServer server =
+        new SimulatedServer(scheduler, network, keyRing, drawSettings(name, getNextHost(), rack));
     servers.add(server);
     return server;
   }

@@ -39,7 +39,7 @@ final class SimulatedServer {
   private boolean handoffSupported = true;
   private int plannedStopCount;
   private boolean removed;
-private boolean member = true;
+  private boolean member = true;
   private boolean addressChangePending;
   private boolean restartsSuspended;
   private boolean restartDue;

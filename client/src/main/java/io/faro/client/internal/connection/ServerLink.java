@@ -69,6 +69,7 @@ public final class ServerLink {
   private EventLoop.@Nullable Timer pingTimer;
   private Set<Integer> relayedSilentIds = Set.of();
   private WriteRefusal writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
+  private boolean isolated;
   private boolean credentialRefused;
   private boolean lacksSocket;
   private boolean queuedForSocket;
@@ -142,6 +143,11 @@ public final class ServerLink {
   /** Returns whether no failure is known, but a probe has been unanswered for {@code minAge}. */
   public boolean isSuspected(Duration minAge) {
     return !hasFailed() && !isResponsive() && isProbePending(minAge);
+  }
+
+  /** Returns whether the server says that it would not hear of its removal from the cluster. */
+  public boolean isIsolated() {
+    return isolated && isWritable();
   }
 
   public boolean hasFullDisks() {
@@ -357,7 +363,8 @@ public final class ServerLink {
     }
     boolean moved = !current.address().equals(member.address());
     member = current;
-    if (moved && getConnection() == null && !closed) {
+    // A process that still answers at the previous address has been replaced.
+    if (moved && !closed) {
       closeConnection();
       setState(State.CONNECTING, "has not answered");
     }
@@ -512,6 +519,7 @@ public final class ServerLink {
   private void setPhase(PhaseNotice notice) {
     WriteRefusal refusal = notice.getWriteRefusal();
     writeRefusal = refusal;
+    isolated = notice.getIsolated();
     switch (notice.getPhase()) {
       case SERVER_PHASE_SERVING -> setState(State.UP, "connected");
       case SERVER_PHASE_DRAINING ->

@@ -30,6 +30,8 @@ final class CopySelector {
   private final List<ServerLink> claimedLinks = new ArrayList<>(3);
   private @Nullable ServerLink failedLink;
   private int consideredCount;
+  private boolean allowsIsolated;
+  private boolean skippedIsolated;
 
   CopySelector(
       CandidateList candidates,
@@ -59,11 +61,21 @@ final class CopySelector {
   /**
    * Returns the index of the candidate for a missing copy, or {@link #NONE}. If that candidate is
    * not {@link #isReady}, the slice must wait for its answer. A spare is used only once every
-   * primary is known to be unavailable or overdue, which keeps a group on three servers.
+   * primary is known to be unavailable or overdue, which keeps a group on three servers. An
+   * isolated server may have been removed from the cluster, so it is the last choice.
    *
    * @param awaitsRechecks whether to wait for the recheck of a server that was down
    */
   int claimCandidate(boolean awaitsRechecks) {
+    int index = claimBestCandidate(awaitsRechecks);
+    if (index == NONE && skippedIsolated && !allowsIsolated) {
+      allowsIsolated = true;
+      return claimBestCandidate(awaitsRechecks);
+    }
+    return index;
+  }
+
+  private int claimBestCandidate(boolean awaitsRechecks) {
     int primaryCount = candidates.getPrimaryCount();
     IntPredicate isUndecided =
         index -> isAwaited(index) || (awaitsRechecks && getLink(index).isRechecking());
@@ -118,7 +130,10 @@ final class CopySelector {
   /** Returns the index of the first available candidate, even if it has a copy. */
   int findAnyCandidate() {
     claimedLinks.clear();
-    return claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE));
+    allowsIsolated = false;
+    int index = claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE));
+    allowsIsolated = true;
+    return index == NONE ? claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE)) : index;
   }
 
   /**
@@ -131,7 +146,9 @@ final class CopySelector {
         watch.add(link);
         consideredCount = Math.max(consideredCount, index + 1);
         failedLink = failedLink == null && link.hasFailed() ? link : failedLink;
-        if (filter.test(index)) {
+        if (link.isIsolated() && !allowsIsolated) {
+          skippedIsolated = true;
+        } else if (filter.test(index)) {
           claimedLinks.add(link);
           return index;
         }

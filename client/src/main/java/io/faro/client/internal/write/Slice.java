@@ -61,6 +61,9 @@ final class Slice {
   /** The pushes' {@code topology_hash}. A copy in memory counts only if it was sent with it. */
   private int topologyHash;
 
+  /** The pushes' {@code failure_hash}, from the same cluster map. */
+  private int failureHash;
+
   /** How many leading candidates the last search for a missing copy considered. */
   private int consideredCount;
 
@@ -115,6 +118,7 @@ final class Slice {
         .setPlacement(candidates.getMessage())
         .setByteCount(byteCount)
         .setTopologyHash(copy.sync ? 0 : topologyHash)
+        .setFailureHash(copy.sync ? 0 : failureHash)
         .setForwardServerId(copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId())
         .build();
   }
@@ -251,7 +255,8 @@ final class Slice {
 
   private void addMissingCopies() {
     if (copies.isEmpty()) {
-      topologyHash = getCurrentTopologyHash();
+      topologyHash = getClusterMap().getTopologyHash();
+      failureHash = getClusterMap().getFailureHash();
     }
     boolean sync = usesDisk();
     CopySelector selector = newSelector(copies, sync);
@@ -462,17 +467,20 @@ final class Slice {
    * those that were already told otherwise get the slice again.
    */
   private Copy newCopy(int candidateIndex, boolean sync) {
+    ServerLink link = candidates.getLink(candidateIndex);
     if (!usesDisk()
-        && (topologyHash != getCurrentTopologyHash() || !candidates.isWatched(candidateIndex))) {
+        && (topologyHash != getClusterMap().getTopologyHash()
+            || failureHash != getClusterMap().getFailureHash()
+            || link.isReportedDead()
+            || !candidates.isWatched(candidateIndex))) {
       topologyHash = ClusterMap.UNMATCHED_TOPOLOGY_HASH;
       copies.forEach(this::resendIfOutdated);
     }
-    ServerLink link = candidates.getLink(candidateIndex);
     return new Copy(this, link, candidateIndex, sync, sender.getQueue(link, lostServer));
   }
 
-  private int getCurrentTopologyHash() {
-    return sender.getServers().getClusterMap().getTopologyHash();
+  private ClusterMap getClusterMap() {
+    return sender.getServers().getClusterMap();
   }
 
   private void resendIfOutdated(Copy copy) {

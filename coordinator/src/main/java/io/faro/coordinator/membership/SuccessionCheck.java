@@ -1,0 +1,59 @@
+package io.faro.coordinator.membership;
+
+import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.state.Checks;
+import io.faro.core.Address;
+import io.faro.transport.proto.RegisterServerRequest;
+
+/**
+ * Decides whether a process may succeed the registered one of its name. A server id denotes one
+ * history of data directories: others take it over only at the same address or from a dead server,
+ * and the previous ones do not take it back.
+ */
+final class SuccessionCheck {
+  private SuccessionCheck() {}
+
+  /**
+   * Throws unless {@code request} may start an incarnation of {@code server}.
+   *
+   * @param mayRun whether the registered process may still be serving
+   */
+  static void checkSuccession(ServerRecord server, RegisterServerRequest request, boolean mayRun) {
+    String name = Membership.getName(server);
+    Address address = Membership.getAddress(server);
+    Address newAddress = Address.parse(request.getAddress()).withIpAddress(request.getIpAddress());
+    boolean replaced = hasReplacedDirectories(server, request);
+    if (isEarlierProcess(server, request) || (replaced && !newAddress.equals(address))) {
+      throw Checks.newRemovalFailure(
+          "a later process has registered as server '%s' at %s".formatted(name, address));
+    }
+    boolean moved = !newAddress.toString().equals(address.toString());
+    if (mayRun && (moved || replaced)) {
+      throw Checks.newUnavailableFailure(
+          "a server named '%s' is running at %s; names must be unique".formatted(name, address));
+    }
+    if (moved && request.getServerId() == 0 && !server.getDead()) {
+      throw Checks.newUnavailableFailure(
+          "the server named '%s' at %s is not dead and may return with its data; to replace it now, run 'faro server remove --force %s'"
+              .formatted(name, address, name));
+    }
+  }
+
+  /** Returns whether {@code request} brings other data directories than the registered process. */
+  static boolean changesDirectories(ServerRecord server, RegisterServerRequest request) {
+    return request.getServerId() == 0 || hasReplacedDirectories(server, request);
+  }
+
+  /** Only a later process can have raised the repair epoch beyond the map of an earlier one. */
+  private static boolean isEarlierProcess(ServerRecord server, RegisterServerRequest request) {
+    return request.getIncarnation() == server.getPreviousIncarnation()
+        || (request.getConfirmedIncarnation()
+            && request.getConfirmedMapVersion() < server.getMember().getRepairEpoch());
+  }
+
+  private static boolean hasReplacedDirectories(
+      ServerRecord server, RegisterServerRequest request) {
+    return request.getConfirmedMapVersion() != 0
+        && request.getConfirmedMapVersion() < server.getReplacementMapVersion();
+  }
+}

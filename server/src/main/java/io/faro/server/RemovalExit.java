@@ -1,0 +1,94 @@
+package io.faro.server;
+
+import io.faro.core.placement.ClusterMap;
+import io.faro.server.drain.DrainController;
+import io.faro.server.repair.RepairService;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a removed or replaced server running until the members have its blocks, because it may have
+ * acknowledged some after its removal. Confined to the control loop.
+ */
+final class RemovalExit {
+  private static final Logger LOG = LoggerFactory.getLogger(RemovalExit.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** The default {@code restart-timeout}, so that the copy outlasts a planned restart of a peer. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ServerComponents state;
+  private final DrainController drain;
+  private final Supplier<CompletableFuture<ClusterMap>> mapSource;
+  private boolean mapCurrent;
+  private boolean mapRequested;
+  private long minPendingBytes = Long.MAX_VALUE;
+  private long repairedBytes;
+  private Duration stallTime = Duration.ZERO;
+
+  /** {@code mapSource} gives the leader's map, or the empty map if the server has that one. */
+  RemovalExit(
+      ServerComponents state,
+      DrainController drain,
+      Supplier<CompletableFuture<ClusterMap>> mapSource) {
+    this.state = state;
+    this.drain = drain;
+    this.mapSource = mapSource;
+  }
+
+  /** Call it before the membership state changes. */
+  void start() {
+    // A finished decommission needs no second check.
+    drain.setExitBlocked(!state.isEvacuated());
+    drain.requestExit();
+    pollProgress();
+  }
+
+  private void pollProgress() {
+    if (!drain.isExitBlocked()) {
+      return;
+    }
+    if (state.isEvacuated()) {
+      drain.setExitBlocked(false);
+    } else if ((mapCurrent && state.getClusterMap().getMembers().isEmpty()) || isStalled()) {
+      LOG.error(
+          "No member has taken the blocks of up to {} bytes. Start this server again to retry, before you erase its data directories",
+          state.getRepairProgress().pendingBytes());
+      drain.setExitBlocked(false);
+    } else {
+      refreshMap();
+      state.loop.schedule(POLL_INTERVAL, this::pollProgress);
+    }
+  }
+
+  private boolean isStalled() {
+    RepairService.Progress progress = state.getRepairProgress();
+    long pendingBytes = progress.leaving() ? progress.pendingBytes() : Long.MAX_VALUE;
+    boolean advanced = pendingBytes < minPendingBytes || state.getRepairedBytes() > repairedBytes;
+    minPendingBytes = Math.min(minPendingBytes, pendingBytes);
+    repairedBytes = state.getRepairedBytes();
+    stallTime = advanced ? Duration.ZERO : stallTime.plus(POLL_INTERVAL);
+    return stallTime.compareTo(STALL_TIMEOUT) >= 0;
+  }
+
+  private void refreshMap() {
+    if (mapRequested) {
+      return;
+    }
+    mapRequested = true;
+    mapSource
+        .get()
+        .whenCompleteAsync(
+            (map, failure) -> {
+              mapRequested = false;
+              mapCurrent = failure == null;
+              if (mapCurrent && map.getVersion() > state.getClusterMap().getVersion()) {
+                state.setClusterMap(map);
+              }
+            },
+            state.loop);
+  }
+}

@@ -1,0 +1,64 @@
+package io.faro.server.membership;
+
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
+import io.faro.core.runtime.Platform;
+import io.faro.server.repair.ClusterMapFile;
+import io.faro.storage.BlockStore;
+import io.faro.storage.file.FileAccess;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The last cluster map that a leader gave to a process with these data directories. It is saved, so
+ * that the next process can ask its peers without a coordinator, and can show the coordinators how
+ * old its directories are. Confined to the control loop once it is loaded.
+ */
+public final class ConfirmedMap {
+  private final ClusterMapFile file;
+  private ClusterMap map;
+  private ClusterMap savedMap = ClusterMap.EMPTY;
+  private CompletableFuture<Void> lastSave = CompletableFuture.completedFuture(null);
+  private boolean ofThisIncarnation;
+
+  private ConfirmedMap(ClusterMapFile file, ClusterMap map) {
+    this.file = file;
+    this.map = map;
+  }
+
+  public static CompletableFuture<ConfirmedMap> load(
+      Platform platform, FileAccess files, BlockStore store) {
+    ClusterMapFile file = new ClusterMapFile(platform, files, store, "members", /* sync= */ true);
+    return file.load(store.getRecoveryResult().identity().serverId())
+        .thenApply(map -> new ConfirmedMap(file, map));
+  }
+
+  public ClusterMap get() {
+    return map;
+  }
+
+  /** Returns whether a leader has answered a heartbeat of this process. */
+  public boolean isOfThisIncarnation() {
+    return ofThisIncarnation;
+  }
+
+  /**
+   * Records the map after a heartbeat, and saves it unless the saved one has the same addresses.
+   */
+  void update(int serverId, ClusterMap newMap) {
+    map = newMap;
+    ofThisIncarnation = true;
+    if (lastSave.isDone() && savedMap.getVersion() != map.getVersion() && !hasSavedAddresses()) {
+      savedMap = map;
+      lastSave = file.save(serverId, map);
+    }
+  }
+
+  private boolean hasSavedAddresses() {
+    return map.getMembers().stream()
+        .allMatch(
+            member -> {
+              Member saved = savedMap.findMember(member.serverId());
+              return saved != null && saved.address().equals(member.address());
+            });
+  }
+}

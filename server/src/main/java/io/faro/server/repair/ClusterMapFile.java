@@ -1,0 +1,123 @@
+package io.faro.server.repair;
+
+import com.google.protobuf.ByteString;
+import io.faro.core.Checksums;
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.runtime.Platform;
+import io.faro.storage.BlockStore;
+import io.faro.storage.DiskStatus;
+import io.faro.storage.file.FileAccess;
+import io.faro.transport.ProtoConversions;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A cluster map that is saved in each working data directory. Its errors fail nothing.
+ *
+ * <p>The content is the CRC32C of the rest (4 bytes), a key that the reader must know (8) and a
+ * MemberList.
+ */
+public final class ClusterMapFile {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMapFile.class);
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
+  private static final int MAX_FILE_BYTES = 16 << 20;
+
+  private final FileAccess files;
+  private final BlockStore store;
+  private final String fileName;
+  private final boolean sync;
+  private final Executor executor;
+
+  /** With {@code sync}, a power loss leaves the previous or the new map. */
+  public ClusterMapFile(
+      Platform platform, FileAccess files, BlockStore store, String fileName, boolean sync) {
+    this.files = files;
+    this.store = store;
+    this.fileName = fileName;
+    this.sync = sync;
+    this.executor = platform.newBlockingExecutor(fileName, 1);
+  }
+
+  /** Returns the newest map that was saved with {@code key}; the empty map for none, or for 0. */
+  public CompletableFuture<ClusterMap> load(long key) {
+    List<Path> directories = key == 0 ? List.of() : listDirectories();
+    return CompletableFuture.supplyAsync(
+        () ->
+            directories.stream()
+                .map(directory -> readMap(directory.resolve(fileName), key))
+                .max(Comparator.comparingLong(ClusterMap::getVersion))
+                .orElse(ClusterMap.EMPTY),
+        executor);
+  }
+
+  public CompletableFuture<Void> save(long key, ClusterMap map) {
+    List<Path> directories = listDirectories();
+    return CompletableFuture.runAsync(
+        () -> {
+          ByteString memberList = ProtoConversions.encodeClusterMap(map);
+          ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + memberList.size());
+          memberList.copyTo(content.putInt(0).putLong(key));
+          content.putInt(0, computeChecksum(content)).flip();
+          directories.forEach(directory -> writeContent(directory, content.duplicate()));
+        },
+        executor);
+  }
+
+  private List<Path> listDirectories() {
+    return store.listDisks().stream()
+        .filter(
+            disk ->
+                disk.state() == DiskStatus.State.HEALTHY || disk.state() == DiskStatus.State.FULL)
+        .map(DiskStatus::directory)
+        .toList();
+  }
+
+  private ClusterMap readMap(Path path, long key) {
+    try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.READ)) {
+      ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_FILE_BYTES));
+      file.read(content, 0);
+      if (content.capacity() >= HEADER_BYTES
+          && content.getInt(0) == computeChecksum(content)
+          && content.getLong(Integer.BYTES) == key) {
+        return ProtoConversions.decodeClusterMap(
+            ByteString.copyFrom(content.position(HEADER_BYTES)));
+      }
+    } catch (NoSuchFileException e) {
+      LOG.debug("{} does not exist", path);
+    } catch (IOException | IllegalArgumentException e) {
+      LOG.warn("Ignoring {}: {}", path, e.toString());
+    }
+    return ClusterMap.EMPTY;
+  }
+
+  private void writeContent(Path directory, ByteBuffer content) {
+    Path path = directory.resolve(sync ? fileName + ".tmp" : fileName);
+    try {
+      files.delete(path);
+      try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.WRITE)) {
+        file.write(content, 0);
+        if (sync) {
+          file.sync();
+        }
+      }
+      if (sync) {
+        files.rename(path, directory.resolve(fileName));
+        files.syncDirectory(directory);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", path, e.toString());
+    }
+  }
+
+  private static int computeChecksum(ByteBuffer content) {
+    return Checksums.computeCrc32c(content, Integer.BYTES, content.limit() - Integer.BYTES);
+  }
+}
