@@ -213,8 +213,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   }
 
   @Override
-  public void onExcludingMap(ClusterMap map) {
-    if (map.getVersion() > state.getClusterMap().getVersion()) {
+  public void onNewerMap(ClusterMap map, boolean excluded) {
+    state.handlers.applications.forgetQuotaErrors();
+    if (excluded && map.getVersion() > state.getClusterMap().getVersion()) {
       mapReceived = false;
       state.setClusterMap(map);
     }

@@ -35,6 +35,7 @@ final class FakeCoordinator implements AutoCloseable {
   private boolean mapWithheld;
   private boolean servesOtherCluster;
   private int refusalCount;
+  private int ignoredServerId;
 
   FakeCoordinator(Platform platform, Network network, KeyRing keyRing) throws IOException {
     RpcService service =
@@ -76,6 +77,11 @@ final class FakeCoordinator implements AutoCloseable {
   synchronized void remove(int serverId) {
     members.remove(serverId);
     mapVersion++;
+  }
+
+  /** Fails the heartbeats of {@code serverId} from now on. */
+  synchronized void ignoreHeartbeats(int serverId) {
+    ignoredServerId = serverId;
   }
 
   synchronized void setServesOtherCluster(boolean value) {
@@ -132,6 +138,9 @@ final class FakeCoordinator implements AutoCloseable {
   private synchronized void answerHeartbeat(Call<HeartbeatRequest, HeartbeatResponse> call) {
     HeartbeatRequest request = call.getRequest();
     int serverId = request.getServerId();
+    if (serverId == ignoredServerId) {
+      throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "cut off");
+    }
     Member member = members.get(serverId);
     if (member == null || servesOtherCluster) {
       throw new RpcException(ErrorCode.ERROR_CODE_NOT_FOUND, "the server is not registered");

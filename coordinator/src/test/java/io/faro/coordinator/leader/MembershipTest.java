@@ -218,6 +218,8 @@ class MembershipTest {
             server::start,
             () -> server.lossCount++,
             () -> {
+              server.crash();
+              cluster.runSeconds(11);
               server.serverId = 0;
               server.address = "elsewhere:2";
               server.start();

@@ -49,8 +49,8 @@ public final class MembershipCheck {
   public interface Listener {
     void onStateChanged(State state);
 
-    /** {@code map} is newer than the confirmed one, and excludes this process. */
-    void onExcludingMap(ClusterMap map);
+    /** A peer has the newer {@code map}, so this server is cut off from a working leader. */
+    void onNewerMap(ClusterMap map, boolean excluded);
   }
 
   private final EventLoop loop;
@@ -144,10 +144,11 @@ public final class MembershipCheck {
   private void recordPeerMap(ClusterMap map) {
     if (map.getVersion() > newestMap.getVersion()) {
       newestMap = map;
-      if (isExcludedBy(map)) {
+      boolean excluded = isExcludedBy(map);
+      if (excluded) {
         setState(State.EXCLUDED);
-        listener.onExcludingMap(map);
       }
+      listener.onNewerMap(map, excluded);
     }
   }
 

@@ -104,6 +104,11 @@ public final class ApplicationTable {
     }
   }
 
+  /** Call it when the other servers get the coordinator's answers, and this one does not. */
+  public void forgetQuotaErrors() {
+    quotaErrorsById = Map.of();
+  }
+
   private static Map<Long, String> describeQuotaErrors(HeartbeatResponse response) {
     Map<Long, String> errorsById = new HashMap<>();
     for (long applicationId : response.getOverQuotaApplicationIdsList()) {
