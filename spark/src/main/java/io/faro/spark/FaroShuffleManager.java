@@ -6,7 +6,9 @@ import io.faro.spark.codec.ChunkFormat;
 import io.faro.spark.driver.FaroDriver;
 import io.faro.spark.read.FaroShuffleReader;
 import io.faro.spark.read.MapOutputs;
+import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
+import io.faro.spark.write.FallbackWriter;
 import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskSerializers;
 import io.faro.spark.shuffle.TaskShuffle;
@@ -77,7 +79,10 @@ public final class FaroShuffleManager extends SortShuffleManager {
       // This only selects one of Spark's three writers.
       ShuffleHandle builtInHandle =
           super.registerShuffle(handle.shuffleId(), faroHandle.dependency());
-      return super.getWriter(builtInHandle, mapId, context, metrics);
+      ShuffleWriter<K, V> writer = super.getWriter(builtInHandle, mapId, context, metrics);
+      return faroHandle.getDigestMode() == DigestMode.NONE
+          ? writer
+          : new FallbackWriter<>(writer, faroHandle, serializers.getSerializer(faroHandle), mapId);
     }
     return new FaroShuffleWriter<>(createTaskShuffle(faroHandle, context), mapId, metrics);
   }
@@ -93,10 +98,14 @@ public final class FaroShuffleManager extends SortShuffleManager {
       ShuffleReadMetricsReporter metrics) {
     ReadRange range = new ReadRange(startMapIndex, endMapIndex, startPartition, endPartition);
     FaroShuffleHandle faroHandle = (FaroShuffleHandle) handle;
-    MapOutputs outputs = MapOutputs.load(faroHandle, range, context);
+    MapOutputs outputs = MapOutputs.load(faroHandle, range);
     if (faroHandle.getPlacement().isBuiltIn()) {
-      return super.getReader(
-          handle, startMapIndex, endMapIndex, startPartition, endPartition, context, metrics);
+      ShuffleReader<K, C> reader =
+          super.getReader(
+              handle, startMapIndex, endMapIndex, startPartition, endPartition, context, metrics);
+      // Spark has taken its own snapshot, which is the pinned one only if nothing has changed since.
+      MapOutputs.load(faroHandle, range);
+      return reader;
     }
     return new FaroShuffleReader<>(createTaskShuffle(faroHandle, context), outputs, range, metrics);
   }

@@ -48,6 +48,13 @@ public final class RowSerializer extends Serializer {
     }
   }
 
+  /** Returns a serializer like {@code serializer} whose writes do not count in SQL's metrics. */
+  public static Serializer omitMetrics(Serializer serializer) {
+    return serializer instanceof RowSerializer rows
+        ? new RowSerializer(rows.fieldCount, null)
+        : serializer;
+  }
+
   private static Object getField(Object owner, String name) throws ReflectiveOperationException {
     Field field = owner.getClass().getDeclaredField(name);
     field.setAccessible(true);

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.spark.Aggregator;
+import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.MapStatus;
@@ -89,16 +90,17 @@ public final class SparkVersions {
   public static <K, V, C> ExternalSorter<K, V, C> createSorter(
       TaskContext context,
       Option<Aggregator<K, V, C>> aggregator,
+      Option<Partitioner> partitioner,
       Option<Ordering<K>> ordering,
       Serializer serializer) {
     if (CHECKSUM == null) {
-      return new ExternalSorter<>(context, aggregator, Option.empty(), ordering, serializer);
+      return new ExternalSorter<>(context, aggregator, partitioner, ordering, serializer);
     }
     try {
       Object noChecksums = Array.newInstance(CHECKSUM, 0);
       return (ExternalSorter<K, V, C>)
           Handles.CREATE_SORTER.invoke(
-              context, aggregator, Option.empty(), ordering, serializer, noChecksums);
+              context, aggregator, partitioner, ordering, serializer, noChecksums);
     } catch (Throwable e) {
       throw propagateFailure(e);
     }

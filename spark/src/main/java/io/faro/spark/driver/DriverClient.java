@@ -6,7 +6,7 @@ import io.faro.client.MissingDataException;
 import io.faro.client.OutOfSpaceException;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
-import io.faro.spark.shuffle.ReadDigest;
+import io.faro.spark.shuffle.TaskReport;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -52,7 +52,7 @@ public final class DriverClient {
         new DriverEndpoint.LossReport(
             loss.getShuffleId(),
             Arrays.stream(loss.getAttemptIds()).boxed().collect(Collectors.toSet()),
-            ReadDigest.listShuffleIds(context)));
+            TaskReport.listShuffleIds(context)));
   }
 
   public void reportReadFailure(FaroException failure) {

@@ -2,11 +2,7 @@ package io.faro.spark.driver;
 
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.Placement;
-import java.util.List;
-import java.util.Map;
-import java.util.WeakHashMap;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.scheduler.ResultStage;
 
 /**
  * The driver's state of one shuffle. Only its handle references it strongly, because Spark removes
@@ -16,24 +12,21 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
   private final ShuffleDependency<Object, Object, Object> dependency;
   private final ShuffleOutputs outputs;
   private final ShufflePlacer placer;
-  private final CachedReaders cachedReaders;
-
-  /**
-   * The digest that each consumer's successful tasks have read. A consumer is a result stage, or
-   * the {@code DriverShuffle} that a map stage writes, whose outputs outlive the stage.
-   */
-  private final Map<Object, Long> digestsByConsumer = new WeakHashMap<>();
-
-  private volatile boolean rollbackPending;
+  private final StageAttempts attempts;
+  private final ShuffleContent content;
+  private final QueryResults queryResults;
 
   DriverShuffle(
       ShuffleDependency<Object, Object, Object> dependency,
       ShuffleOutputs outputs,
-      ShufflePlacer placer) {
+      ShufflePlacer placer,
+      StageAttempts attempts) {
     this.dependency = dependency;
     this.outputs = outputs;
     this.placer = placer;
-    this.cachedReaders = new CachedReaders(dependency);
+    this.attempts = attempts;
+    this.content = new ShuffleContent(outputs);
+    this.queryResults = new QueryResults(outputs.shuffleId());
   }
 
   int getId() {
@@ -52,39 +45,22 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
     return placer;
   }
 
-  CachedReaders getCachedReaders() {
-    return cachedReaders;
+  ShuffleContent getContent() {
+    return content;
+  }
+
+  QueryResults getQueryResults() {
+    return queryResults;
   }
 
   @Override
   public Placement prepareStageAttempt() {
-    if (rollbackPending) {
-      rollbackPending = false;
-      outputs.unregisterAll();
-    }
+    attempts.onHandleSerialized(getId());
     return placer.selectPlacement();
   }
 
-  /** Unregisters all outputs before the next stage attempt that writes or reads them. */
-  void scheduleRollback() {
-    rollbackPending = true;
-  }
-
-  synchronized List<Object> listConsumers() {
-    return List.copyOf(digestsByConsumer.keySet());
-  }
-
-  synchronized List<Object> listConsumersOfOtherContent(long digest) {
-    digestsByConsumer
-        .keySet()
-        .removeIf(consumer -> consumer instanceof ResultStage stage && stage.activeJob().isEmpty());
-    return digestsByConsumer.entrySet().stream()
-        .filter(entry -> entry.getValue() != digest)
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  synchronized void recordRead(Object consumer, long digest) {
-    digestsByConsumer.put(consumer, digest);
+  @Override
+  public long getPinnedHash() {
+    return content.getPinnedHash();
   }
 }

@@ -11,7 +11,7 @@ import io.faro.core.config.Configuration;
 import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.PluginOptions;
-import io.faro.spark.shuffle.ReadDigest;
+import io.faro.spark.shuffle.TaskReport;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.ReloadingValue;
 import java.io.IOException;
@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public final class FaroDriver {
   private static final String LISTENER_QUEUE = "faro";
 
+  private record SchedulerHooks(StageAttempts attempts, ReadConsistency consistency) {}
+
   private final ClusterSession cluster;
   private final Durability durability;
   private final boolean digestEnabled;
@@ -39,6 +41,8 @@ public final class FaroDriver {
 
   /** Known from the first shuffle on. Spark starts the plugin inside the context's constructor. */
   private volatile @Nullable SparkContext context;
+
+  private @Nullable SchedulerHooks schedulerHooks;
 
   private FaroDriver(ClusterSession cluster, Configuration options) {
     this.cluster = cluster;
@@ -82,7 +86,7 @@ public final class FaroDriver {
   public FaroShuffleHandle registerShuffle(
       int shuffleId, ShuffleDependency<Object, Object, Object> dependency) {
     SparkContext current = dependency.rdd().context();
-    attachListeners(current);
+    SchedulerHooks hooks = attachToContext(current);
     ShuffleSpec spec =
         ShuffleSpec.ofMapCount(
             shuffleId,
@@ -93,12 +97,12 @@ public final class FaroDriver {
         new ShuffleOutputs((MapOutputTrackerMaster) current.env().mapOutputTracker(), shuffleId);
     DriverShuffle shuffle =
         new DriverShuffle(
-            dependency, outputs, new ShufflePlacer(spec, current, cluster, outputs, metrics));
+            dependency, outputs, new ShufflePlacer(spec, current, cluster, outputs, metrics), hooks.attempts());
     shuffles.addShuffle(shuffle);
-    ReadConsistency consistency = new ReadConsistency(current.dagScheduler(), shuffles);
-    ReadDigest readDigest = new ReadDigest(shuffleId, read -> consistency.checkRead(shuffle, read));
-    current.register(readDigest);
-    return new FaroShuffleHandle(dependency, selectDigestMode(dependency), readDigest, shuffle);
+    TaskReport report =
+        new TaskReport(shuffleId, task -> hooks.consistency().checkTask(shuffle, task));
+    current.register(report);
+    return new FaroShuffleHandle(dependency, selectDigestMode(dependency), report, shuffle);
   }
 
   /** Returns whether executors may hold map outputs. */
@@ -125,11 +129,20 @@ public final class FaroDriver {
     cluster.stop();
   }
 
-  private synchronized void attachListeners(SparkContext current) {
-    if (context != null) {
-      return;
+  private synchronized SchedulerHooks attachToContext(SparkContext current) {
+    if (schedulerHooks == null) {
+      context = current;
+      attachListeners(current);
+      ReadConsistency consistency = new ReadConsistency(current, shuffles);
+      schedulerHooks =
+          new SchedulerHooks(
+              new StageAttempts(current, digestEnabled ? consistency::prepareAttempt : stage -> {}),
+              consistency);
     }
-    context = current;
+    return schedulerHooks;
+  }
+
+  private void attachListeners(SparkContext current) {
     int copyCount = durability == Durability.DISK ? 1 : 2;
     current
         .listenerBus()

@@ -1,119 +1,182 @@
 package io.faro.spark.driver;
 
-import io.faro.spark.shuffle.ReadDigest;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
+import io.faro.spark.shuffle.TaskReport;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.WeakHashMap;
+import org.apache.spark.Dependency;
+import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
+import org.apache.spark.scheduler.ActiveJob;
 import org.apache.spark.scheduler.DAGScheduler;
 import org.apache.spark.scheduler.ResultStage;
 import org.apache.spark.scheduler.ShuffleMapStage;
 import org.apache.spark.scheduler.Stage;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
 import scala.Option;
 
 /**
- * Keeps a job from combining two contents of a nondeterministic shuffle. When a task succeeds with
- * another digest than earlier tasks, everything derived from the earlier content is discarded: map
- * outputs and partly cached RDDs are recomputed, and a running job that has delivered results
- * fails.
+ * Keeps a job from combining two contents of a nondeterministic shuffle.
+ *
+ * <p>Before each stage attempt it pins the content of the stage's inputs, and the attempt's tasks
+ * can read no other. The whole attempt thus computes one version of its RDD. Nothing in its lineage
+ * that derives from an earlier version survives: map outputs and cached partitions are recomputed,
+ * and if Spark cannot recompute something, the job fails.
  *
  * <p>Confined to the scheduler's thread.
  */
 final class ReadConsistency {
-  private static final Logger LOG = LoggerFactory.getLogger(ReadConsistency.class);
+  private static final String EXECUTION_ID_KEY = "spark.sql.execution.id";
+
+  /** It references no RDD or shuffle, because a weak map keeps its values reachable. */
+  private static final class StageState {
+    final Map<Integer, ContentChange> versionsByAttempt = new HashMap<>();
+    ResultSequences.@Nullable Sequence sequence;
+
+    /** For each shuffle in the lineage, what a SQL job's first result will derive from. */
+    final Map<Integer, QueryResults.Result> pendingResults = new HashMap<>();
+  }
 
   private final DAGScheduler scheduler;
   private final ShuffleRegistry shuffles;
+  private final CachedRdds cachedRdds;
+  private final EmbeddedContent embeddedContent;
+  private final ResultSequences sequences = new ResultSequences();
+  private final Map<Stage, StageState> statesByStage = new WeakHashMap<>();
+  private long changeCount;
 
-  ReadConsistency(DAGScheduler scheduler, ShuffleRegistry shuffles) {
-    this.scheduler = scheduler;
+  ReadConsistency(SparkContext context, ShuffleRegistry shuffles) {
+    this.scheduler = context.dagScheduler();
     this.shuffles = shuffles;
+    this.cachedRdds = new CachedRdds(context);
+    this.embeddedContent = new EmbeddedContent(shuffles);
   }
 
-  /** Runs before the scheduler accepts the task that made {@code read}. */
-  void checkRead(DriverShuffle input, ReadDigest.Read read) {
-    Option<Stage> activeStage = scheduler.stageIdToStage().get(read.stageId());
-    if (activeStage.isEmpty()) {
+  /** Runs before the tasks of the latest attempt of {@code stage} are created. */
+  void prepareAttempt(Stage stage) {
+    try {
+      prepareLineage(stage);
+    } catch (ContentConflictException e) {
+      // Spark would report the exception as a failure of the task's serialization.
+      abortJobs(stage, e);
+      throw e;
+    }
+  }
+
+  /** Runs before the scheduler accepts {@code task}, whose stage reads or writes the shuffle. */
+  void checkTask(DriverShuffle shuffle, TaskReport.Success task) {
+    Stage stage = scheduler.stageIdToStage().get(task.stageId()).getOrElse(() -> null);
+    StageState state = statesByStage.get(stage);
+    ContentChange version = state == null ? null : state.versionsByAttempt.get(task.stageAttempt());
+    if (state == null || version == null) {
       return;
     }
-    Stage stage = activeStage.get();
-    Object reader = getConsumer(stage);
-    Set<Object> discarded = new HashSet<>();
-    input
-        .listConsumersOfOtherContent(read.digest())
-        .forEach(consumer -> discardResults(consumer, input, discarded));
-    input.recordRead(reader, read.digest());
-    List<RDD<?>> staleRdds = input.getCachedReaders().recordRead(stage, read);
-    if (discarded.isEmpty() && staleRdds.isEmpty()) {
-      return;
+    if (state.sequence != null) {
+      try {
+        state.sequence.recordResult(version);
+      } catch (ContentConflictException e) {
+        abortJobs(stage, e);
+        return;
+      }
+      state.pendingResults.forEach(
+          (shuffleId, result) ->
+              shuffles
+                  .findShuffle(shuffleId)
+                  .ifPresent(input -> input.getQueryResults().addResult(result.limitTo(version))));
+      state.pendingResults.clear();
+    } else if (stage instanceof ShuffleMapStage mapStage
+        && mapStage.shuffleDep().shuffleId() == shuffle.getId()) {
+      shuffle.getContent().recordMap(task, version);
     }
-    input.getOutputs().invalidateExecutorCaches();
-    if (!staleRdds.isEmpty() || hasAncestorIn(stage, discarded)) {
-      // Tasks of this stage also read data that was derived from the earlier content.
-      if (reader instanceof DriverShuffle output) {
-        output.scheduleRollback();
-      } else {
-        abortJob(stage, input);
+  }
+
+  private void prepareLineage(Stage stage) {
+    Lineage lineage = new Lineage(stage.rdd());
+    Map<RDD<?>, ContentChange> versions = updateVersions(lineage);
+    ContentChange version = Objects.requireNonNull(versions.get(stage.rdd()));
+    StageState state = statesByStage.computeIfAbsent(stage, ignored -> new StageState());
+    state.versionsByAttempt.put(stage.latestInfo().attemptNumber(), version);
+
+    String executionId = findExecutionId(stage);
+    List<DriverShuffle> ancestors = new ArrayList<>();
+    lineage.getShuffleIds().forEach(id -> shuffles.findShuffle(id).ifPresent(ancestors::add));
+    for (DriverShuffle ancestor : ancestors) {
+      ancestor.getQueryResults().markPlan(stage.rdd(), lineage, executionId, embeddedContent);
+    }
+    embeddedContent.prepareAttempt(lineage);
+
+    if (stage instanceof ShuffleMapStage mapStage) {
+      shuffles
+          .findShuffle(mapStage.shuffleDep().shuffleId())
+          .ifPresent(output -> output.getContent().discardStaleOutputs(version));
+    } else {
+      if (state.sequence == null) {
+        state.sequence = sequences.addJob((ResultStage) stage);
+      }
+      state.sequence.checkVersion(version);
+      if (executionId != null && QueryResults.canBeEmbedded(stage.rdd())) {
+        Set<Integer> rddIds = QueryResults.listRddIds(lineage);
+        for (DriverShuffle ancestor : ancestors) {
+          state.pendingResults.put(
+              ancestor.getId(),
+              new QueryResults.Result(
+                  executionId, stage.rdd().id(), rddIds, ancestor.getContent().getLastChange()));
+        }
       }
     }
-    for (RDD<?> rdd : staleRdds) {
-      LOG.warn(
-          "Dropping the cached partitions of RDD {}, because the content of shuffle {} has changed",
-          rdd.id(),
-          input.getId());
-      rdd.context().env().blockManager().master().removeRdd(rdd.id(), true);
-    }
+    cachedRdds.prepareAttempt(stage, lineage, rdd -> Objects.requireNonNull(versions.get(rdd)));
   }
 
-  private Object getConsumer(Stage stage) {
-    return stage instanceof ShuffleMapStage mapStage
-        ? shuffles
-            .findShuffle(mapStage.shuffleDep().shuffleId())
-            .map(Object.class::cast)
-            .orElse(stage)
-        : stage;
-  }
-
-  private void discardResults(Object consumer, DriverShuffle cause, Set<Object> discarded) {
-    if (consumer instanceof DriverShuffle output) {
-      if (output.getOutputs().getCount() > 0 && discarded.add(output)) {
-        LOG.warn(
-            "Recomputing shuffle {}, because it depends on shuffle {}, whose content has changed",
-            output.getId(),
-            cause.getId());
-        output.getOutputs().unregisterAll();
-        output.listConsumers().forEach(next -> discardResults(next, cause, discarded));
+  /** Discards stale map outputs, pins the stage's inputs, and returns the version of each RDD. */
+  private Map<RDD<?>, ContentChange> updateVersions(Lineage lineage) {
+    Map<RDD<?>, ContentChange> versions = new IdentityHashMap<>();
+    for (RDD<?> rdd : lineage.getRdds()) {
+      ContentChange version = embeddedContent.getVersion(rdd);
+      for (Dependency<?> dependency : lineage.getDependencies(rdd)) {
+        ContentChange parentVersion = Objects.requireNonNull(versions.get(dependency.rdd()));
+        version = ContentChange.selectLatest(version, parentVersion);
+        if (dependency instanceof ShuffleDependency<?, ?, ?> input) {
+          ShuffleContent content =
+              shuffles.findShuffle(input.shuffleId()).map(DriverShuffle::getContent).orElse(null);
+          if (content != null) {
+            content.discardStaleOutputs(parentVersion);
+            if (lineage.isInStage(rdd)) {
+              AdaptiveReads.checkCoverage(rdd, input, content.pinOutputs(() -> addChange(input)));
+            }
+            version = ContentChange.selectLatest(version, content.getLastChange());
+          }
+        }
       }
-    } else if (consumer instanceof ResultStage stage && stage.activeJob().isDefined()) {
-      discarded.add(stage);
-      abortJob(stage, cause);
+      versions.put(rdd, version);
     }
+    return versions;
   }
 
-  private boolean hasAncestorIn(Stage stage, Set<Object> consumers) {
-    Set<Stage> visited = new HashSet<>();
-    Deque<Stage> pending = new ArrayDeque<>();
-    for (Stage next = stage; next != null; next = pending.poll()) {
-      next.parents().iterator().foreach(parent -> visited.add(parent) && pending.add(parent));
-    }
-    return visited.stream().map(this::getConsumer).anyMatch(consumers::contains);
+  private ContentChange addChange(ShuffleDependency<?, ?, ?> dependency) {
+    return new ContentChange(
+        ++changeCount, dependency.shuffleId(), dependency.rdd().getCreationSite());
   }
 
-  private void abortJob(Stage stage, DriverShuffle cause) {
-    String change =
-        cause.getPlacer().isBuiltIn()
-            ? "has fallen back to the built-in shuffle, where recomputed maps may write"
-            : "is nondeterministic: recomputed maps wrote";
-    scheduler.abortStage(
-        stage,
-        ("Shuffle %d %s other records than their lost attempts, which finished tasks of this job"
-                + " have read. The result could miss or repeat records. Run the job again, or"
-                + " checkpoint the input of the shuffle (%s).")
-            .formatted(cause.getId(), change, cause.getDependency().rdd().getCreationSite()),
-        Option.empty());
+  private @Nullable String findExecutionId(Stage stage) {
+    ActiveJob job =
+        stage
+            .jobIds()
+            .iterator()
+            .map(scheduler.jobIdToActiveJob()::get)
+            .find(Option::isDefined)
+            .fold(() -> null, Option::get);
+    return job == null || job.properties() == null
+        ? null
+        : job.properties().getProperty(EXECUTION_ID_KEY);
+  }
+
+  private void abortJobs(Stage stage, ContentConflictException conflict) {
+    scheduler.abortStage(stage, conflict.getMessage(), Option.empty());
   }
 }

@@ -57,18 +57,22 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
     return (Iterator<Product2<K, C>>) (Iterator<?>) records;
   }
 
+  /** A sorter with an aggregator would miss equal keys if the ordering ties them with others. */
+  @SuppressWarnings("unchecked") // A Tuple2 is a Product2.
   private Iterator<?> aggregateAndSort(Iterator<Product2<Object, Object>> records) {
-    Option<Aggregator<Object, Object, Object>> aggregator = dependency.aggregator();
-    if (dependency.mapSideCombine()) {
-      // The values are combiners already.
-      var mergeCombiners = aggregator.get().mergeCombiners();
-      aggregator = Option.apply(new Aggregator<>(value -> value, mergeCombiners, mergeCombiners));
+    Iterator<?> aggregated = records;
+    if (dependency.aggregator().isDefined()) {
+      Aggregator<Object, Object, Object> aggregator = dependency.aggregator().get();
+      aggregated =
+          dependency.mapSideCombine()
+              ? aggregator.combineCombinersByKey(records, context)
+              : aggregator.combineValuesByKey(records, context);
     }
     if (dependency.keyOrdering().isEmpty()) {
-      return aggregator.get().combineValuesByKey(records, context);
+      return aggregated;
     }
     return SparkVersions.createSorter(
-            context, aggregator, dependency.keyOrdering(), shuffle.serializer())
-        .insertAllAndUpdateMetrics(records);
+            context, Option.empty(), Option.empty(), dependency.keyOrdering(), shuffle.serializer())
+        .insertAllAndUpdateMetrics((Iterator<Product2<Object, Object>>) aggregated);
   }
 }

@@ -24,7 +24,13 @@ final class IndexMemory extends MemoryConsumer {
     if (streamCount <= UNRESERVED_STREAM_COUNT) {
       return partitionCount;
     }
-    long grantedBytes = acquireMemory((streamCount - UNRESERVED_STREAM_COUNT) * STREAM_BYTES);
+    // An index cannot spill, so it leaves room for the task's sorts and aggregations. Spark's page
+    // size is a sixteenth to an eighth of one task's share.
+    long grantedBytes =
+        acquireMemory(
+            Math.min(
+                (streamCount - UNRESERVED_STREAM_COUNT) * STREAM_BYTES,
+                taskMemoryManager.pageSizeBytes() / 2));
     return (int) Math.max(1, (UNRESERVED_STREAM_COUNT + grantedBytes / STREAM_BYTES) / mapCount);
   }
 

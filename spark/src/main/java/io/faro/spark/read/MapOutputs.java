@@ -1,20 +1,17 @@
 package io.faro.spark.read;
 
 import io.faro.client.ReadRequest;
-import io.faro.core.Hashing;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
 import io.faro.spark.shuffle.MapLocations;
 import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.Placement;
-import io.faro.spark.shuffle.ReadDigest;
 import io.faro.spark.shuffle.ReadRange;
 import java.util.Arrays;
 import org.apache.spark.MapOutputTracker;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.MapOutputTrackerWorker;
 import org.apache.spark.SparkEnv;
-import org.apache.spark.TaskContext;
 import org.apache.spark.scheduler.MapStatus;
 import scala.Option;
 
@@ -35,8 +32,8 @@ public final class MapOutputs {
     this.statuses = statuses;
   }
 
-  /** Takes a snapshot, and records the digest of the whole shuffle as read by the task. */
-  public static MapOutputs load(FaroShuffleHandle handle, ReadRange range, TaskContext context) {
+  /** Takes a snapshot. The task fails if it is not the content that its stage attempt must read. */
+  public static MapOutputs load(FaroShuffleHandle handle, ReadRange range) {
     int shuffleId = handle.shuffleId();
     MapStatus[] statuses = getStatuses(shuffleId, range.startPartition());
     Placement placement = handle.getPlacement();
@@ -44,17 +41,13 @@ public final class MapOutputs {
       throw FetchFailures.failTask(
           shuffleId, range.startPartition(), "the shuffle has moved to or from Faro", null);
     }
-    // The built-in shuffle has no digest, so only a move to or from it counts as a change.
-    long digest = placement.isBuiltIn() ? 0 : computeDigest(statuses);
-    ReadDigest.Read read = new ReadDigest.Read(context.stageId(), digest);
-    if (!handle.getReadDigest().value().orElse(read).equals(read)) {
+    if (!handle.isPinnedContent(statuses)) {
       throw FetchFailures.failTask(
           shuffleId,
           range.startPartition(),
-          "the content changed between two reads of a task",
+          "maps have been recomputed since the start of the stage attempt",
           null);
     }
-    handle.getReadDigest().add(read);
     int end = Math.min(range.endMapIndex(), statuses.length);
     return new MapOutputs(Arrays.copyOfRange(statuses, Math.min(range.startMapIndex(), end), end));
   }
@@ -74,14 +67,6 @@ public final class MapOutputs {
       }
     }
     return request.build();
-  }
-
-  private static long computeDigest(MapStatus[] statuses) {
-    long digest = 0;
-    for (int mapIndex = 0; mapIndex < statuses.length; mapIndex++) {
-      digest += Hashing.combine(mapIndex, MapLocations.getDigest(statuses[mapIndex].location()));
-    }
-    return digest;
   }
 
   private static MapStatus[] getStatuses(int shuffleId, int partition) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.util.Objects;
 import org.apache.spark.ShuffleDependency;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.shuffle.BaseShuffleHandle;
 import org.jspecify.annotations.Nullable;
 
@@ -16,24 +17,28 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
   public interface Owner {
     /** Runs before each stage attempt. Returns the placement that its tasks use. */
     Placement prepareStageAttempt();
+
+    /** Returns the hash of the only map statuses that the attempt's tasks may read. */
+    long getPinnedHash();
   }
 
   private final DigestMode digestMode;
-  private final ReadDigest readDigest;
+  private final TaskReport taskReport;
 
   /** Null in a task's copy. */
   private final transient @Nullable Owner owner;
 
   private volatile @Nullable Placement placement;
+  private volatile long pinnedHash;
 
   public FaroShuffleHandle(
       ShuffleDependency<Object, Object, Object> dependency,
       DigestMode digestMode,
-      ReadDigest readDigest,
+      TaskReport taskReport,
       Owner owner) {
-    super(readDigest.getShuffleId(), dependency);
+    super(taskReport.getShuffleId(), dependency);
     this.digestMode = digestMode;
-    this.readDigest = readDigest;
+    this.taskReport = taskReport;
     this.owner = owner;
   }
 
@@ -50,13 +55,22 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
     return digestMode;
   }
 
-  public ReadDigest getReadDigest() {
-    return readDigest;
+  public TaskReport getTaskReport() {
+    return taskReport;
+  }
+
+  /** Returns whether {@code statuses} have the content that the stage attempt was started with. */
+  public boolean isPinnedContent(MapStatus[] statuses) {
+    return digestMode == DigestMode.NONE
+        || owner != null
+        || statuses.length == 0
+        || MapLocations.hashStatuses(statuses) == pinnedHash;
   }
 
   private void refreshPlacement() {
     if (owner != null) {
       placement = owner.prepareStageAttempt();
+      pinnedHash = owner.getPinnedHash();
     }
   }
 

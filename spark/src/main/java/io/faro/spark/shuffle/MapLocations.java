@@ -1,5 +1,7 @@
 package io.faro.spark.shuffle;
 
+import io.faro.core.Hashing;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.storage.BlockManagerId$;
 import scala.Option;
@@ -22,7 +24,7 @@ public final class MapLocations {
         EXECUTOR_ID,
         HOST,
         locationHint + 1,
-        Option.apply(Long.toUnsignedString(digest, Character.MAX_RADIX)));
+        Option.apply(encodeDigest(digest)));
   }
 
   /** Returns false for an output of the built-in shuffle. */
@@ -37,5 +39,27 @@ public final class MapLocations {
   /** Returns 32 bits of the attempt's content digest, which the string caches. */
   public static int getDigest(BlockManagerId location) {
     return location.topologyInfo().get().hashCode();
+  }
+
+  /** Returns what {@link #getDigest} returns for a location with {@code digest}. */
+  public static int shortenDigest(long digest) {
+    return encodeDigest(digest).hashCode();
+  }
+
+  /**
+   * Returns a hash that is equal only for statuses with the same records. A built-in location has no
+   * digest, so its attempt must be the same.
+   */
+  public static long hashStatuses(MapStatus[] statuses) {
+    long hash = 1;
+    for (MapStatus status : statuses) {
+      BlockManagerId location = status.location();
+      hash = Hashing.combine(hash, isInFaro(location) ? getDigest(location) : status.mapId());
+    }
+    return hash;
+  }
+
+  private static String encodeDigest(long digest) {
+    return Long.toUnsignedString(digest, Character.MAX_RADIX);
   }
 }

@@ -3,147 +3,151 @@ package io.faro.spark.write;
 import io.faro.core.Hashing;
 import io.faro.spark.shuffle.DigestMode;
 import java.io.IOException;
-import java.io.ObjectOutputStream;
-import java.io.ObjectStreamClass;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
 import org.apache.spark.serializer.JavaSerializer;
 import org.apache.spark.serializer.SerializationStream;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.serializer.SerializerInstance;
 import org.jspecify.annotations.Nullable;
 import scala.Tuple2;
+import scala.reflect.ClassTag;
 import scala.reflect.ClassTag$;
 
 /**
  * A digest of the records that a map attempt writes to each partition, independent of their order.
- * It is the sum of one hash per record. Not thread-safe.
+ * It is the sum of one hash per record, and never serializes a record a second time. Not
+ * thread-safe.
  */
-abstract class ContentDigest {
+final class ContentDigest {
+  private static final ClassTag<Object> OBJECT_TAG = ClassTag$.MODULE$.Object();
+
+  private final DigestMode mode;
+  private final boolean relocatable;
+  private final boolean usesJavaSerialization;
   private long sum;
 
+  private ContentDigest(DigestMode mode, Serializer serializer) {
+    this.mode = mode;
+    this.relocatable = serializer.supportsRelocationOfSerializedObjects();
+    this.usesJavaSerialization = serializer instanceof JavaSerializer;
+  }
+
   static ContentDigest create(DigestMode mode, Serializer serializer) {
-    return switch (mode) {
-      case NONE -> new Constant();
-      case PICKLED_ROWS -> new OfPickledRows();
-      case RECORDS ->
-          serializer.supportsRelocationOfSerializedObjects()
-              ? new OfBytes()
-              : new OfObjects(serializer);
-    };
+    return new ContentDigest(mode, serializer);
   }
 
-  /** Returns the stream through which the serializer must write to {@code output}. */
-  OutputStream wrapOutput(OutputStream output) {
-    return output;
+  /** Opens a stream whose records count in this digest. */
+  RecordStream openStream(SerializerInstance serializer, OutputStream output) {
+    return new RecordStream(serializer, output);
   }
 
-  /** Adds a record whose serialized form has just been flushed. */
-  abstract void addRecord(int partition, Object key, Object value) throws IOException;
-
-  final long getValue() {
+  long getValue() {
     return sum;
   }
 
-  final void addHash(int partition, long recordHash) {
+  private void addHash(int partition, long recordHash) {
     sum += Hashing.combine(partition, recordHash);
   }
 
-  private static final class Constant extends ContentDigest {
-    @Override
-    void addRecord(int partition, Object key, Object value) {}
+  private static boolean isSimple(@Nullable Object object) {
+    return object == null
+        || object instanceof Long
+        || object instanceof Integer
+        || object instanceof Double
+        || object instanceof String
+        || object instanceof byte[]
+        || (object instanceof Tuple2<?, ?> pair && isSimple(pair._1()) && isSimple(pair._2()));
   }
 
-  /** The bytes of a relocatable record do not depend on the records before it. */
-  private static final class OfBytes extends ContentDigest {
-    private final CRC32C checksum = new CRC32C();
-
-    @Override
-    OutputStream wrapOutput(OutputStream output) {
-      return new CheckedOutputStream(output, checksum);
+  private static long hashSimple(@Nullable Object object) {
+    if (object instanceof Long number) {
+      return Hashing.combine(1, number);
+    } else if (object instanceof Integer number) {
+      return Hashing.combine(2, number);
+    } else if (object instanceof Double number) {
+      return Hashing.combine(3, Double.doubleToLongBits(number));
+    } else if (object instanceof String text) {
+      return Hashing.combine(text.hashCode(), hashBytes(text.getBytes(StandardCharsets.UTF_8)));
+    } else if (object instanceof byte[] bytes) {
+      return Hashing.combine(4, hashBytes(bytes));
+    } else if (object instanceof Tuple2<?, ?> pair) {
+      return Hashing.combine(hashSimple(pair._1()), hashSimple(pair._2()));
     }
-
-    @Override
-    void addRecord(int partition, Object key, Object value) {
-      addHash(partition, checksum.getValue());
-      checksum.reset();
-    }
+    return 0;
   }
 
-  /**
-   * The bytes of any other record refer to earlier records, and {@code hashCode} may depend on an
-   * object's identity. So an object of an unknown class is serialized again, in a stream of its
-   * own.
-   */
-  private static final class OfObjects extends ContentDigest {
+  private static long hashBytes(byte[] bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return checksum.getValue();
+  }
+
+  /** A serialization stream that hashes the bytes of each record as it writes them. */
+  final class RecordStream implements AutoCloseable {
     private final CRC32C checksum = new CRC32C();
-    private final OutputStream output =
-        new CheckedOutputStream(OutputStream.nullOutputStream(), checksum);
-    private final SerializerInstance serializer;
-    private final boolean usesJavaSerialization;
-    private @Nullable ObjectOutputStream javaStream;
+    private final @Nullable JavaStreamHasher javaHasher;
+    private final SerializationStream stream;
 
-    OfObjects(Serializer serializer) {
-      this.serializer = serializer.newInstance();
-      this.usesJavaSerialization = serializer instanceof JavaSerializer;
+    private RecordStream(SerializerInstance serializer, OutputStream output) {
+      boolean hashesBytes = mode == DigestMode.RECORDS;
+      this.javaHasher = hashesBytes && usesJavaSerialization ? new JavaStreamHasher() : null;
+      this.stream = serializer.serializeStream(hashesBytes ? new HashingOutput(output) : output);
     }
 
-    @Override
-    void addRecord(int partition, Object key, Object value) throws IOException {
-      addHash(partition, Hashing.combine(hashObject(key), hashObject(value)));
+    void writeRecord(int partition, Object key, Object value) {
+      stream.writeKey(key, OBJECT_TAG);
+      stream.writeValue(value, OBJECT_TAG);
+      stream.flush();
+      if (mode == DigestMode.RECORDS) {
+        addHash(partition, hashRecord(key, value));
+      } else if (mode == DigestMode.PICKLED_ROWS) {
+        // A PySpark record is a batch of rows, whose boundaries depend on the order of the input.
+        PickleHasher.hashListElements((byte[]) value, rowHash -> addHash(partition, rowHash));
+      }
     }
 
-    private long hashObject(@Nullable Object object) throws IOException {
-      if (object == null) {
-        return 0;
-      } else if (object instanceof Long number) {
-        return number;
-      } else if (object instanceof Integer
-          || object instanceof Double
-          || object instanceof String) {
-        return object.hashCode();
-      } else if (object instanceof Tuple2<?, ?> pair) {
-        return Hashing.combine(hashObject(pair._1()), hashObject(pair._2()));
+    private long hashRecord(Object key, Object value) {
+      if (relocatable) {
+        // The bytes of a relocatable record do not depend on the records before it.
+        long hash = checksum.getValue();
+        checksum.reset();
+        return hash;
+      } else if (javaHasher != null && javaHasher.finishRecord()) {
+        return javaHasher.getRecordHash();
+      } else if (isSimple(key) && isSimple(value)) {
+        return Hashing.combine(hashSimple(key), hashSimple(value));
       }
-      checksum.reset();
-      if (object instanceof byte[] bytes) {
-        checksum.update(bytes);
-      } else if (usesJavaSerialization) {
-        writeJavaObject(object);
-      } else {
-        SerializationStream stream = serializer.serializeStream(output);
-        stream.writeValue(object, ClassTag$.MODULE$.Object());
-        stream.close();
-      }
+      // The record's bytes may refer to any earlier ones, so the hash covers the whole stream.
       return checksum.getValue();
     }
 
-    /** A new stream and its class descriptors would cost more than most objects. */
-    private void writeJavaObject(Object object) throws IOException {
-      if (javaStream == null) {
-        javaStream =
-            new ObjectOutputStream(output) {
-              @Override
-              protected void writeStreamHeader() {}
-
-              @Override
-              protected void writeClassDescriptor(ObjectStreamClass type) throws IOException {
-                writeInt(type.getName().hashCode());
-              }
-            };
-      }
-      javaStream.reset();
-      javaStream.writeObject(object);
-      javaStream.flush();
-    }
-  }
-
-  /** A PySpark record is a batch of rows, whose boundaries depend on the order of the input. */
-  private static final class OfPickledRows extends ContentDigest {
     @Override
-    void addRecord(int partition, Object key, Object value) {
-      PickleHasher.hashListElements((byte[]) value, rowHash -> addHash(partition, rowHash));
+    public void close() {
+      stream.close();
+    }
+
+    private final class HashingOutput extends OutputStream {
+      private final OutputStream output;
+
+      HashingOutput(OutputStream output) {
+        this.output = output;
+      }
+
+      @Override
+      public void write(int value) throws IOException {
+        write(new byte[] {(byte) value}, 0, 1);
+      }
+
+      @Override
+      public void write(byte[] source, int offset, int length) throws IOException {
+        checksum.update(source, offset, length);
+        if (javaHasher != null) {
+          javaHasher.update(source, offset, length);
+        }
+        output.write(source, offset, length);
+      }
     }
   }
 }

@@ -6,7 +6,6 @@ import io.faro.client.ShuffleSpec;
 import io.faro.spark.codec.ChunkEncoder;
 import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.driver.DriverClient;
-import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
 import io.faro.spark.shuffle.PartitionLayout;
@@ -62,10 +61,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     int partitionCount = partitioner.numPartitions();
     this.storedPartitions = new PartitionLayout(partitionCount).listStoredPartitions();
     this.rowChecksums = SparkVersions.getRowChecksums(dependency);
-    // Spark's row checksums cover the same content.
-    this.digest =
-        ContentDigest.create(
-            rowChecksums.length > 0 ? DigestMode.NONE : handle.getDigestMode(), serializer);
+    this.digest = ContentDigest.create(handle.getDigestMode(), serializer);
     this.recordWriter =
         new RecordWriter(
             context.taskMemoryManager(),
@@ -100,7 +96,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     }
     if (dependency.mapSideCombine()) {
       records =
-          SparkVersions.createSorter(context, dependency.aggregator(), Option.empty(), serializer)
+          SparkVersions.createSorter(context, dependency.aggregator(), Option.apply(partitioner), dependency.keyOrdering(), serializer)
               .insertAllAndUpdateMetrics(records);
     }
     while (records.hasNext()) {
@@ -120,15 +116,12 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
         Arrays.stream(storedPartitions)
             .mapToLong(stored -> commit.bytesPerPartition()[stored])
             .toArray();
-    long rowChecksum = SparkVersions.aggregateRowChecksums(rowChecksums);
-    long digestValue =
-        handle.getDigestMode() == DigestMode.NONE ? 0 : digest.getValue() + rowChecksum;
     status =
         SparkVersions.createMapStatus(
-            MapLocations.create(commit.locationHint(), digestValue),
+            MapLocations.create(commit.locationHint(), digest.getValue()),
             partitionLengths,
             mapId,
-            rowChecksum);
+            SparkVersions.aggregateRowChecksums(rowChecksums));
   }
 
   private Product2<Object, Object> updateRowChecksum(Product2<Object, Object> record) {

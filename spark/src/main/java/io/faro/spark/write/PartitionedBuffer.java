@@ -140,8 +140,10 @@ final class PartitionedBuffer extends OutputStream {
     drainTimer.accept(System.nanoTime() - startNanos);
   }
 
-  /** Drops the arrays of a drained buffer. The caller frees all that was reserved. */
+  /** Drops the arrays and any content. The caller frees all that was reserved. */
   void shrink() {
+    dataBytes = 0;
+    segmentCount = 0;
     pages.clear();
     segmentPartitions = new int[64];
     segmentEnds = new int[64];

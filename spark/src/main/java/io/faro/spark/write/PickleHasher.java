@@ -13,9 +13,8 @@ import java.util.function.LongConsumer;
  * Hashes the elements of a pickled Python list, for pickle protocols 4 and 5. It runs the opcodes,
  * which Python's {@code pickletools} module specifies, on hashes instead of objects.
  *
- * <p>PySpark combines values before every shuffle, so a hash ignores what the order of a map's
- * input can change: the order inside lists, sets and dicts, and the values of floats and of bytes,
- * which hold NumPy's numbers. It also ignores whether equal objects are shared.
+ * <p>A hash ignores only what equal values can differ in: the order inside sets and dicts, and
+ * whether equal objects are shared.
  */
 final class PickleHasher {
   private static final int PROTO = 0x80;
@@ -24,6 +23,7 @@ final class PickleHasher {
   /** The memo shares a container's node, which changes when the container is filled. */
   private static final class Node {
     long hash;
+    boolean isPlainDict;
 
     Node(long hash) {
       this.hash = hash;
@@ -40,13 +40,30 @@ final class PickleHasher {
     this.input = ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** Passes each element's hash to {@code action}, or none if the format is not supported. */
+  /** Passes each element's hash to {@code action}, or one hash of all bytes for another format. */
   static void hashListElements(byte[] pickle, LongConsumer action) {
-    if (pickle.length > 2 && (pickle[0] & 0xFF) == PROTO && pickle[1] >= MIN_PROTOCOL) {
-      PickleHasher hasher = new PickleHasher(pickle);
-      if (hasher.runOpcodes()) {
-        hasher.elementHashes.forEach(action);
-      }
+    PickleHasher hasher = new PickleHasher(pickle);
+    if (pickle.length > 2
+        && (pickle[0] & 0xFF) == PROTO
+        && pickle[1] >= MIN_PROTOCOL
+        && hasher.parseList()) {
+      hasher.elementHashes.forEach(action);
+    } else {
+      hasher.input.rewind();
+      hasher.pushContent(0, pickle.length);
+      action.accept(hasher.popHash());
+    }
+  }
+
+  /** The output of a job's own serializer may only start like a pickled list. */
+  private boolean parseList() {
+    try {
+      return runOpcodes()
+          && !input.hasRemaining()
+          && stack.size() == 1
+          && stack.get(0).hash == Hashing.combine(']', 0);
+    } catch (RuntimeException e) {
+      return false;
     }
   }
 
@@ -68,29 +85,32 @@ final class PickleHasher {
         case 'h' -> stack.add(memo.get(readByte())); // BINGET
         case 'j' -> stack.add(memo.get(input.getInt())); // LONG_BINGET
         // NONE, NEWTRUE, NEWFALSE, EMPTY_TUPLE, EMPTY_LIST, EMPTY_DICT, EMPTY_SET
-        case 'N', 0x88, 0x89, ')', ']', '}', 0x8F -> pushHash(Hashing.combine(opcode, 0));
+        case 'N', 0x88, 0x89, ')', ']', '}', 0x8F -> {
+          pushHash(Hashing.combine(opcode, 0));
+          stack.get(stack.size() - 1).isPlainDict = opcode == '}';
+        }
         case 'K', 0x82 -> pushHash(readByte()); // BININT1, EXT1
         case 'M', 0x83 -> pushHash(input.getShort() & 0xFFFF); // BININT2, EXT2
         case 'J', 0x84 -> pushHash(input.getInt()); // BININT, EXT4
-        case 0x8A, 0x8C -> pushContent(readByte()); // LONG1, SHORT_BINUNICODE
-        case 0x8B, 'X' -> pushContent(input.getInt()); // LONG4, BINUNICODE
-        case 'G' -> pushIgnored(Double.BYTES); // BINFLOAT
-        case 'C' -> pushIgnored(readByte()); // SHORT_BINBYTES
-        case 'B' -> pushIgnored(input.getInt()); // BINBYTES
-        case 0x96 -> pushIgnored(Math.toIntExact(input.getLong())); // BYTEARRAY8
+        // LONG1, SHORT_BINUNICODE, SHORT_BINBYTES
+        case 0x8A, 0x8C, 'C' -> pushContent(opcode, readByte());
+        case 0x8B, 'X', 'B' -> pushContent(opcode, input.getInt()); // LONG4, BINUNICODE, BINBYTES
+        case 'G' -> pushContent(opcode, Double.BYTES); // BINFLOAT
+        case 0x96 -> pushContent(opcode, Math.toIntExact(input.getLong())); // BYTEARRAY8
         case 't' -> pushHash(popTuple(marks.popInt())); // TUPLE
         case 0x85 -> pushHash(popTuple(stack.size() - 1)); // TUPLE1
         // TUPLE2, STACK_GLOBAL, REDUCE, NEWOBJ
         case 0x86, 0x93, 'R', 0x81 -> pushHash(popTuple(stack.size() - 2));
         case 0x87, 0x92 -> pushHash(popTuple(stack.size() - 3)); // TUPLE3, NEWOBJ_EX
-        case 'a', 'b' -> addItems(stack.size() - 1, 1); // APPEND, BUILD
-        case 'e', 0x90 -> addItems(marks.popInt(), 1); // APPENDS, ADDITEMS
-        case 's' -> addItems(stack.size() - 2, 2); // SETITEM
-        case 'u' -> addItems(marks.popInt(), 2); // SETITEMS
+        case 'a', 'b' -> addItems(stack.size() - 1, 1, true); // APPEND, BUILD
+        case 'e' -> addItems(marks.popInt(), 1, true); // APPENDS
+        case 0x90 -> addItems(marks.popInt(), 1, false); // ADDITEMS
+        case 's' -> setItems(stack.size() - 2); // SETITEM
+        case 'u' -> setItems(marks.popInt()); // SETITEMS
         case 0x91 -> { // FROZENSET
           int start = marks.popInt();
           stack.add(start, new Node(opcode));
-          addItems(start + 1, 1);
+          addItems(start + 1, 1, false);
         }
         default -> {
           return false;
@@ -99,17 +119,27 @@ final class PickleHasher {
     }
   }
 
+  /** The order matters in a subclass such as {@code OrderedDict}. */
+  private void setItems(int start) {
+    addItems(start, 2, !stack.get(start - 1).isPlainDict);
+  }
+
   /** Moves the stack's items from {@code start} on into the container below them. */
-  private void addItems(int start, int itemLength) {
+  private void addItems(int start, int itemLength, boolean ordered) {
     Node container = stack.get(start - 1);
-    while (stack.size() > start) {
-      long itemHash = popTuple(stack.size() - itemLength);
+    for (int index = start; index < stack.size(); index += itemLength) {
+      long itemHash = 1;
+      for (int offset = 0; offset < itemLength; offset++) {
+        itemHash = Hashing.combine(itemHash, stack.get(index + offset).hash);
+      }
       if (start == 1) {
         elementHashes.add(itemHash);
       } else {
-        container.hash += itemHash;
+        container.hash =
+            ordered ? Hashing.combine(container.hash, itemHash) : container.hash + itemHash;
       }
     }
+    stack.subList(start, stack.size()).clear();
   }
 
   /** Removes the stack's items from {@code start} on, and returns an order-dependent hash. */
@@ -129,8 +159,8 @@ final class PickleHasher {
     stack.add(new Node(hash));
   }
 
-  private void pushContent(int length) {
-    long hash = length;
+  private void pushContent(int opcode, int length) {
+    long hash = Hashing.combine(opcode, length);
     for (; length >= Long.BYTES; length -= Long.BYTES) {
       hash = Hashing.combine(hash, input.getLong());
     }
@@ -139,11 +169,6 @@ final class PickleHasher {
       tail = tail << Byte.SIZE | readByte();
     }
     pushHash(Hashing.combine(hash, tail));
-  }
-
-  private void pushIgnored(int length) {
-    skipBytes(length);
-    pushHash(0);
   }
 
   private void skipBytes(int length) {

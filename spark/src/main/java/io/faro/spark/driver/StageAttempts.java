@@ -1,0 +1,69 @@
+package io.faro.spark.driver;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.Consumer;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.DAGScheduler;
+import org.apache.spark.scheduler.ShuffleMapStage;
+import org.apache.spark.scheduler.Stage;
+
+/**
+ * Detects the start of stage attempts. The scheduler marks a stage as running, serializes the
+ * handles of its shuffles, and only then creates its tasks.
+ */
+final class StageAttempts {
+  private final SparkContext context;
+  private final Consumer<Stage> startAction;
+
+  /** Confined to the scheduler's thread. */
+  private final Map<Stage, Integer> lastAttemptsByStage = new WeakHashMap<>();
+
+  StageAttempts(SparkContext context, Consumer<Stage> startAction) {
+    this.context = context;
+    this.startAction = startAction;
+  }
+
+  /** Runs the start action once for each attempt. Other threads also serialize handles. */
+  void onHandleSerialized(int shuffleId) {
+    DAGScheduler scheduler = context.dagScheduler();
+    if (scheduler == null
+        || !Thread.currentThread().equals(scheduler.eventProcessLoop().eventThread())) {
+      return;
+    }
+    List<Stage> runningStages = new ArrayList<>();
+    scheduler.runningStages().iterator().foreach(runningStages::add);
+    for (Stage stage : runningStages) {
+      Integer attempt = stage.latestInfo().attemptNumber();
+      if (!attempt.equals(lastAttemptsByStage.get(stage)) && usesShuffle(stage, shuffleId)) {
+        lastAttemptsByStage.put(stage, attempt);
+        killEarlierBarrierTasks(stage);
+        startAction.accept(stage);
+      }
+    }
+  }
+
+  /**
+   * After a fetch failure Spark leaves the other tasks running. Those of a barrier stage wait for
+   * the failed one, and keep the slots that the new attempt needs all at once.
+   */
+  private void killEarlierBarrierTasks(Stage stage) {
+    if (stage.rdd().isBarrier()) {
+      context
+          .taskScheduler()
+          .killAllTaskAttempts(stage.id(), true, "a new attempt of the barrier stage starts");
+    }
+  }
+
+  private static boolean usesShuffle(Stage stage, int shuffleId) {
+    return writesShuffle(stage, shuffleId)
+        || stage.parents().iterator().exists(parent -> writesShuffle(parent, shuffleId));
+  }
+
+  private static boolean writesShuffle(Stage stage, int shuffleId) {
+    return stage instanceof ShuffleMapStage mapStage
+        && mapStage.shuffleDep().shuffleId() == shuffleId;
+  }
+}
