@@ -49,6 +49,12 @@ final class ClusterSession {
   private @Nullable CompletableFuture<Application> request;
   private long waitDeadlineNanos;
 
+  /** An application that a server has reported as ended. */
+  private volatile @Nullable Application refusedApplication;
+
+  /** Servers work without coordinators, so an outage alone is no reason to fall back. */
+  private volatile boolean writeStalledInOutage;
+
   ClusterSession(Supplier<CompletableFuture<Application>> registrar, boolean fallbackEnabled) {
     this.registrar = registrar;
     this.fallbackEnabled = fallbackEnabled;
@@ -79,10 +85,25 @@ final class ClusterSession {
   State checkCluster() {
     try {
       Application current = awaitApplication();
-      return new State(current, describeProblem(current.getClusterStatus()));
+      return new State(current, describeProblem(current));
     } catch (IOException e) {
       return new State(null, String.valueOf(e.getMessage()));
     }
+  }
+
+  /** Records that a server has refused {@code refused} because it has ended. */
+  void recordEnd(Application refused) {
+    refusedApplication = refused;
+  }
+
+  boolean hasEnded(Application candidate) {
+    return candidate.hasEnded() || candidate.equals(refusedApplication);
+  }
+
+  /** Records that no server accepts a map's blocks. It counts until a coordinator answers. */
+  void recordWriteStall() {
+    writeStalledInOutage =
+        findApplication().filter(current -> isRenewalOverdue(current.getClusterStatus())).isPresent();
   }
 
   /** Ends the application, which deletes its data. */
@@ -140,9 +161,20 @@ final class ClusterSession {
         };
   }
 
-  private static @Nullable String describeProblem(ClusterStatus status) {
-    if (status.renewalDelay().compareTo(MAX_RENEWAL_DELAY) > 0) {
-      return "no coordinator has answered for " + status.renewalDelay().toSeconds() + " s";
+  private static boolean isRenewalOverdue(ClusterStatus status) {
+    return status.renewalDelay().compareTo(MAX_RENEWAL_DELAY) > 0;
+  }
+
+  private @Nullable String describeProblem(Application current) {
+    ClusterStatus status = current.getClusterStatus();
+    if (!isRenewalOverdue(status)) {
+      writeStalledInOutage = false;
+    }
+    if (hasEnded(current)) {
+      return "the application has ended, and no coordinator has registered a new one";
+    } else if (writeStalledInOutage) {
+      return "no server accepts blocks, and no coordinator has answered for %d s"
+          .formatted(status.renewalDelay().toSeconds());
     } else if (status.disksFull()) {
       return "the servers' disks are full";
     } else if (!status.hasServingServer()) {

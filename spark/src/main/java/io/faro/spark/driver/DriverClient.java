@@ -7,6 +7,8 @@ import io.faro.client.OutOfSpaceException;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
 import io.faro.spark.shuffle.TaskReport;
+import io.faro.transport.rpc.RpcException;
+import io.faro.transport.proto.ErrorCode;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -56,7 +58,7 @@ public final class DriverClient {
   }
 
   public void reportReadFailure(FaroException failure) {
-    reportProblem(TaskProblem.READ_FAILED, failure.toString(), failure);
+    reportProblem(classifyFailure(failure, TaskProblem.READ_FAILED), failure.toString(), failure);
   }
 
   /** Ignores a {@code failure} that the client did not cause. */
@@ -66,17 +68,12 @@ public final class DriverClient {
       cause = cause.getCause();
     }
     if (cause != null && context.fetchFailed().isEmpty()) {
-      reportProblem(
-          cause instanceof OutOfSpaceException
-              ? TaskProblem.OUT_OF_SPACE
-              : TaskProblem.WRITE_FAILED,
-          cause.toString(),
-          failure);
+      reportProblem(classifyFailure(cause, TaskProblem.WRITE_FAILED), cause.toString(), failure);
     }
   }
 
   /**
-   * A writer's cancellation check. It reports a stall after 5, 10, 20 and so on seconds of waits.
+   * A writer's cancellation check. It reports a stall after 5, 10, 20 and so on seconds without progress.
    */
   public void checkWriteWait() {
     context.killTaskIfInterrupted();
@@ -84,6 +81,24 @@ public final class DriverClient {
       nextReportCheckCount *= 2;
       reportProblem(TaskProblem.WRITE_STALLED, "no server accepts the blocks", null);
     }
+  }
+
+  /** Called when the client has accepted bytes. A slow cluster is no reason to fall back. */
+  public void recordWriteProgress() {
+    checkCount = 0;
+    nextReportCheckCount = FIRST_STALL_REPORT_CHECK_COUNT;
+  }
+
+  private static TaskProblem classifyFailure(Throwable failure, TaskProblem defaultProblem) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof OutOfSpaceException) {
+        return TaskProblem.OUT_OF_SPACE;
+      } else if (cause instanceof RpcException refusal
+          && refusal.getCode() == ErrorCode.ERROR_CODE_APPLICATION_ENDED) {
+        return TaskProblem.APPLICATION_ENDED;
+      }
+    }
+    return defaultProblem;
   }
 
   private void reportProblem(TaskProblem problem, String description, @Nullable Throwable cause) {

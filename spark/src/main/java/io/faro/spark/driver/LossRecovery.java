@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.DeterministicLevel;
@@ -37,10 +36,13 @@ final class LossRecovery {
 
   private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(60);
 
-  /** How long one request of the search waits for a server that is down. */
+  /** How long all requests of a search together wait for servers that are down. */
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final int PAIRS_PER_REQUEST = 1 << 17;
+  /** The timeout of the requests after that. They still get the answers of available servers. */
+  private static final Duration MIN_SERVER_TIMEOUT = Duration.ofMillis(100);
+
+  private static final int STREAMS_PER_REQUEST = 1 << 17;
 
   private static final int MAX_CONCURRENT_SEARCHES = 8;
 
@@ -53,15 +55,19 @@ final class LossRecovery {
   }
 
   /**
-   * Does nothing if none of {@code reportedAttemptIds} is still registered.
+   * Searches nothing if none of {@code reportedAttemptIds} is still registered.
    *
    * @param stageShuffleIds the shuffles that the reporting stage reads or writes
    */
   void unregisterLostMaps(
       int shuffleId, Set<Long> reportedAttemptIds, Set<Integer> stageShuffleIds) {
     DriverShuffle reported = shuffles.findShuffle(shuffleId).orElse(null);
-    if (reported == null
-        || countMaps(reported.getOutputs().copyStatuses(), reportedAttemptIds) == 0) {
+    if (reported == null) {
+      return;
+    }
+    if (countMaps(reported.getOutputs().copyStatuses(), reportedAttemptIds) == 0) {
+      // A late task may have replaced them.
+      reported.getOutputs().invalidateExecutorCaches();
       return;
     }
     long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
@@ -133,7 +139,8 @@ final class LossRecovery {
     int partitionCount = handle.getPartitionCount();
     // In Spark's order, even a search that times out has sampled every group's servers.
     PartitionLayout layout = new PartitionLayout(partitionCount);
-    for (int start = 0; start < partitionCount && System.nanoTime() - deadlineNanos < 0; ) {
+    long serverDeadlineNanos = System.nanoTime() + SERVER_TIMEOUT.toNanos();
+    for (int partition = 0; partition < partitionCount && System.nanoTime() - deadlineNanos < 0; ) {
       List<MapStatus> remaining =
           Arrays.stream(statuses)
               .filter(status -> !lostAttemptIds.contains(status.mapId()))
@@ -141,24 +148,27 @@ final class LossRecovery {
       if (remaining.isEmpty()) {
         return;
       }
-      int end = Math.min(partitionCount, start + 1 + PAIRS_PER_REQUEST / remaining.size());
       ReadRequest.Builder request = ReadRequest.newBuilder();
-      for (MapStatus status : remaining) {
-        int hint = MapLocations.getLocationHint(status.location());
-        IntStream.range(start, end)
-            .filter(partition -> status.getSizeForBlock(partition) > 0)
-            .map(layout::toStoredPartition)
-            .forEach(partition -> request.addStream(status.mapId(), hint, partition));
+      for (int count = 0; count < STREAMS_PER_REQUEST && partition < partitionCount; partition++) {
+        int storedPartition = layout.toStoredPartition(partition);
+        for (MapStatus status : remaining) {
+          if (status.getSizeForBlock(partition) > 0) {
+            int hint = MapLocations.getLocationHint(status.location());
+            request.addStream(status.mapId(), hint, storedPartition);
+            count++;
+          }
+        }
       }
+      Duration timeout =
+          Duration.ofNanos(
+              Math.max(serverDeadlineNanos - System.nanoTime(), MIN_SERVER_TIMEOUT.toNanos()));
       try {
-        Arrays.stream(
-                Blocking.await(client.findMissingAttempts(handle, request.build(), SERVER_TIMEOUT)))
+        Arrays.stream(Blocking.await(client.findMissingAttempts(handle, request.build(), timeout)))
             .forEach(lostAttemptIds::add);
       } catch (IOException e) {
         LOG.warn("Cannot search {} for further losses", handle, e);
         return;
       }
-      start = end;
     }
   }
 }

@@ -32,7 +32,10 @@ final class ShufflePlacer {
 
   private int lastVersion;
 
-  /** Set after a write problem, which the cluster's status may not show. */
+  /**
+   * Set after a write problem, which the cluster's status may not show, and when the built-in
+   * shuffle is complete. Some serializers give other digests there than in Faro.
+   */
   private boolean fallbackPinned;
 
   /** The map stage, if it was complete at a stage attempt. It has job ids while jobs need it. */
@@ -83,6 +86,7 @@ final class ShufflePlacer {
       outputs.unregisterIf(status -> !selected.canRead(status));
     }
     if (outputs.getCount() == spec.mapCount()) {
+      fallbackPinned |= selected.isBuiltIn();
       completedStage =
           new WeakReference<>(
               context
@@ -96,6 +100,13 @@ final class ShufflePlacer {
 
   /** Returns whether the placement with {@code version} is obsolete, after handling the problem. */
   synchronized boolean handleProblem(int version, TaskProblem problem, String description) {
+    if (problem == TaskProblem.WRITE_STALLED || problem == TaskProblem.WRITE_FAILED) {
+      cluster.recordWriteStall();
+    } else if (problem == TaskProblem.APPLICATION_ENDED
+        && application != null
+        && version == lastVersion) {
+      cluster.recordEnd(application);
+    }
     String clusterProblem = cluster.checkCluster().problem();
     discardIfApplicationEnded();
     if (placement == null || placement.getVersion() != version) {
@@ -104,7 +115,7 @@ final class ShufflePlacer {
     boolean fallsBack =
         cluster.isFallbackEnabled()
             && switch (problem) {
-              case READ_FAILED -> false;
+              case APPLICATION_ENDED, READ_FAILED -> false;
               case WRITE_STALLED -> clusterProblem != null && isEmpty();
               case WRITE_FAILED -> clusterProblem != null;
               case OUT_OF_SPACE -> true;
@@ -140,7 +151,7 @@ final class ShufflePlacer {
   }
 
   private void discardIfApplicationEnded() {
-    if (application != null && application.hasEnded()) {
+    if (application != null && cluster.hasEnded(application)) {
       outputs.unregisterAll();
       application = null;
       placement = null;
@@ -149,7 +160,7 @@ final class ShufflePlacer {
 
   private void placeInFaro(ClusterSession.State state) {
     Application current = state.application();
-    if (current == null) {
+    if (current == null || cluster.hasEnded(current)) {
       throw new IllegalStateException(
           "cannot store shuffle %d in Faro, and spark.faro.fallback is false: %s"
               .formatted(spec.shuffleId(), state.problem()));

@@ -57,7 +57,8 @@ public final class MapOutputs {
   }
 
   ReadRequest createRequest(PartitionLayout layout, int startPartition, int endPartition) {
-    ReadRequest.Builder request = ReadRequest.newBuilder();
+    // In the order of the maps, a recomputed task gets the same input, and computes the same sums.
+    ReadRequest.Builder request = ReadRequest.newBuilder().keepAttemptOrder();
     for (MapStatus status : statuses) {
       int hint = MapLocations.getLocationHint(status.location());
       for (int partition = startPartition; partition < endPartition; partition++) {

@@ -157,6 +157,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     @Override
     public void write(int partition, byte[] bytes, int length, boolean last) throws IOException {
       clientWriter.write(partition, bytes, 0, length);
+      driver.recordWriteProgress();
       if (last) {
         clientWriter.finishPartition(partition);
       }
