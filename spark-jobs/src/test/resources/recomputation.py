@@ -35,32 +35,33 @@ def reorder_randomly(rows: Iterable[T]) -> list[T]:
 
 
 def check_deterministic_job(context: SparkContext, gate_directory: str) -> None:
-    """Each attempt has other batches, other orders of grouped values, and other float sums."""
+    """Each attempt has other batches, and other orders of rows and of the elements of sets and dicts."""
     key_count = ID_COUNT // 8
     groups = (
         context.range(ID_COUNT, numSlices=2)
         .mapPartitions(reorder_randomly)
         .map(lambda id: (id % key_count, id))
         .aggregateByKey(
-            ([], 0.0),
-            lambda group, id: (group[0] + [(id, {str(id): Fraction(id, 3)})], group[1] + id / 7),
-            lambda left, right: (left[0] + right[0], left[1] + right[1]),
+            ({}, set()),
+            lambda group, id: ({**group[0], id: [Fraction(id, 3), id / 7]}, group[1] | {str(id)}),
+            lambda left, right: ({**left[0], **right[0]}, left[1] | right[1]),
             numPartitions=6,
             # Most batches have no row for the last five partitions.
             partitionFunc=lambda key: 1 + key % 5 if key < 40 else 0,
         )
     )
     rows = wait_after_reading(groups, gate_directory).collect()
-    assert sorted(id for _, group in rows for id, _ in group[0]) == list(range(ID_COUNT))
+    assert sorted(id for _, group in rows for id in group[0]) == list(range(ID_COUNT))
 
 
 def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> None:
-    """Every batch has rows for every partition."""
+    """Each partition gets a fixed number of rows, which differ only in bytes and floats."""
     ids = (
         context.range(ID_COUNT, numSlices=2)
-        .map(lambda id: (random.SystemRandom().random(), id))
+        .mapPartitions(lambda ids: enumerate(reorder_randomly(ids)))
+        .map(lambda row: (row[0] % 3, (str(row[1]).encode(), row[1] / 7)))
         .partitionBy(3)
-        .values()
+        .map(lambda row: int(row[1][0]))
     )
     try:
         distinct_count = len(set(wait_after_reading(ids, gate_directory).collect()))

@@ -6,17 +6,30 @@ import java.util.Arrays;
 
 /**
  * The exact set of streams that a read must deliver. A stream is the bytes that one attempt wrote
- * to one partition. Streams are indexed by partition, then attempt id. Immutable.
+ * to one partition. Streams are indexed by partition, then by attempt id or in the {@linkplain
+ * Builder#keepAttemptOrder given order} of attempts. Immutable.
  */
 public final class ReadRequest {
+  /** In the order of delivery. */
   private final long[] attemptIds;
+
   private final int[] locationHints;
+  private final long[] sortedAttemptIds;
+
+  /** The index in attemptIds of each of sortedAttemptIds. */
+  private final int[] attemptIndexes;
 
   /** Ascending; the partition in the high half, and an index of attemptIds in the low half. */
   private final long[] streamKeys;
 
-  private ReadRequest(long[] attemptIds, int[] locationHints, long[] streamKeys) {
-    this.attemptIds = attemptIds;
+  private ReadRequest(
+      long[] sortedAttemptIds, int[] attemptIndexes, int[] locationHints, long[] streamKeys) {
+    this.attemptIds = new long[sortedAttemptIds.length];
+    for (int index = 0; index < attemptIds.length; index++) {
+      attemptIds[attemptIndexes[index]] = sortedAttemptIds[index];
+    }
+    this.sortedAttemptIds = sortedAttemptIds;
+    this.attemptIndexes = attemptIndexes;
     this.locationHints = locationHints;
     this.streamKeys = streamKeys;
   }
@@ -46,10 +59,11 @@ public final class ReadRequest {
     if (streamKeys.length == 0) {
       return -1;
     }
-    int attemptIndex = findIndex(attemptIds, attemptId, attemptId - attemptIds[0]);
-    if (attemptIndex < 0) {
+    int sortedIndex = findIndex(sortedAttemptIds, attemptId, attemptId - sortedAttemptIds[0]);
+    if (sortedIndex < 0) {
       return -1;
     }
+    int attemptIndex = attemptIndexes[sortedIndex];
     long denseIndex = ((long) partition - getPartition(0)) * attemptIds.length + attemptIndex;
     return findIndex(streamKeys, toStreamKey(partition, attemptIndex), denseIndex);
   }
@@ -70,8 +84,18 @@ public final class ReadRequest {
     private final LongArrayList attemptIds = new LongArrayList();
     private final IntArrayList locationHints = new IntArrayList();
     private final IntArrayList partitions = new IntArrayList();
+    private boolean keepsAttemptOrder;
 
     private Builder() {}
+
+    /**
+     * Orders each partition's streams as their attempts were first added, instead of by attempt id.
+     * The order then stays the same when a map is recomputed.
+     */
+    public Builder keepAttemptOrder() {
+      keepsAttemptOrder = true;
+      return this;
+    }
 
     /** Adds a partition for which the committed attempt's {@link MapCommit} has nonzero bytes. */
     public Builder addStream(long attemptId, int locationHint, int partition) {
@@ -88,14 +112,21 @@ public final class ReadRequest {
     public ReadRequest build() {
       long[] distinctIds = sortDistinct(attemptIds.toLongArray());
       int[] hints = new int[distinctIds.length];
+      int[] attemptIndexes = new int[distinctIds.length];
+      Arrays.setAll(attemptIndexes, index -> keepsAttemptOrder ? -1 : index);
+      int orderedCount = 0;
       long[] streamKeys = new long[attemptIds.size()];
       for (int index = 0; index < streamKeys.length; index++) {
         long attemptId = attemptIds.getLong(index);
-        int attemptIndex = findIndex(distinctIds, attemptId, attemptId - distinctIds[0]);
+        int sortedIndex = findIndex(distinctIds, attemptId, attemptId - distinctIds[0]);
+        if (attemptIndexes[sortedIndex] < 0) {
+          attemptIndexes[sortedIndex] = orderedCount++;
+        }
+        int attemptIndex = attemptIndexes[sortedIndex];
         hints[attemptIndex] = locationHints.getInt(index);
         streamKeys[index] = toStreamKey(partitions.getInt(index), attemptIndex);
       }
-      return new ReadRequest(distinctIds, hints, sortDistinct(streamKeys));
+      return new ReadRequest(distinctIds, attemptIndexes, hints, sortDistinct(streamKeys));
     }
 
     private static long[] sortDistinct(long[] values) {

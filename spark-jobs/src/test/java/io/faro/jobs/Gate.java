@@ -20,7 +20,7 @@ final class Gate implements Serializable {
   /** Returns when the gate is open. */
   void pass() throws IOException, InterruptedException {
     Files.createTempFile(directory.toPath(), "arrival", null);
-    while (!new File(directory, "open").exists()) {
+    while (!isOpen()) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
   }
@@ -30,6 +30,10 @@ final class Gate implements Serializable {
     while (directory.list().length < count && !job.isDone()) {
       Thread.sleep(POLL_INTERVAL_MILLIS);
     }
+  }
+
+  boolean isOpen() {
+    return new File(directory, "open").exists();
   }
 
   void open() throws IOException {

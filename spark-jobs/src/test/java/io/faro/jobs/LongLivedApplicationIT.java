@@ -15,16 +15,21 @@ import io.faro.testing.harness.NodeMains;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.ListApplicationsRequest;
 import java.io.IOException;
+import java.io.Serializable;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.apache.spark.BarrierTaskContext;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
@@ -36,6 +41,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import scala.Tuple2;
+import scala.collection.AbstractIterator;
+import scala.reflect.ClassTag$;
+import scala.runtime.AbstractFunction1;
 
 /** One application per Spark release on a cluster with a quota of 32 MiB and a short lease. */
 @ForEachSparkVersion
@@ -74,24 +82,40 @@ class LongLivedApplicationIT {
   }
 
   @Test
-  void deletesFinishedQueriesAndRecomputesThem() {
+  void deletesUnreachableQueriesBeforeTheyFillTheQuota() {
     submitApplication(
             (session, context) -> {
               long fallbackCount = getFallbackCount(context);
-              // The list keeps the garbage collector from freeing any shuffle.
-              List<Dataset<Row>> queries = new ArrayList<>();
-              for (int index = 0; index < 12; index++) {
-                queries.add(createRows(session).selectExpr("sum(length(text))"));
-                assertThat(queries.get(index).collectAsList().get(0).getLong(0))
-                    .isEqualTo(128L * ROW_COUNT);
-              }
-              context.sc().listenerBus().waitUntilEmpty();
               TaskLog log = TaskLog.attach(context);
-              assertThat(queries.get(0).collectAsList().get(0).getLong(0))
-                  .isEqualTo(128L * ROW_COUNT);
-              assertThat(log.getSuccessfulMapIndexes()).isNotEmpty();
+              int firstShuffleId = context.sc().newShuffleId() + 1;
+              for (int index = 0; index < 12; index++) {
+                assertThat(createRows(session).selectExpr("sum(length(text))").first().getLong(0))
+                    .isEqualTo(128L * ROW_COUNT);
+                context.sc().listenerBus().waitUntilEmpty();
+              }
+              MapOutputTrackerMaster tracker =
+                  (MapOutputTrackerMaster) context.env().mapOutputTracker();
+              assertThat(tracker.containsShuffle(firstShuffleId)).isFalse();
               assertThat(log.getFailures()).isEmpty();
               assertThat(getFallbackCount(context)).isEqualTo(fallbackCount);
+            })
+        .join();
+  }
+
+  @Test
+  void keepsShufflesOfReachableDataset() {
+    submitApplication(
+            (session, context) -> {
+              // It stores more than a tenth of the quota.
+              Dataset<Row> query = RandomData.joinGroupSizes(session, ROW_COUNT);
+              List<Row> rows = new ArrayList<>();
+              query.toLocalIterator().forEachRemaining(rows::add);
+              RandomData.assertGroupSizes(rows);
+              TaskLog log = TaskLog.attach(context);
+              for (int run = 0; run < 2; run++) {
+                assertThat(query.collectAsList().equals(rows)).as("equal rows").isTrue();
+                assertThat(log.getSuccessfulMapIndexes()).isEmpty();
+              }
             })
         .join();
   }
@@ -134,6 +158,55 @@ class LongLivedApplicationIT {
               assertThat(records.count()).isEqualTo(100);
               assertThat(getFallbackCount(context)).isEqualTo(fallbackCount + 1);
               assertThat(log.getFailures()).singleElement().asString().contains("quota");
+              waitUntilShuffleFallsBack(context, false);
+            })
+        .join();
+  }
+
+  @Test
+  void fallsBackWhenTheQuotaRefusesASpill() {
+    submitApplication(
+            (session, context) -> {
+              long fallbackCount = getFallbackCount(context);
+              // The buffer for 2,000 partitions never fills, so only the spills push blocks.
+              JavaPairRDD<Integer, byte[]> records =
+                  createIntegers(context, 1, 1)
+                      .flatMapToPair(ignored -> generateRecords())
+                      .mapToPair(
+                          record -> {
+                            if (record._1() % 50 == 49) {
+                              TaskMemory.measureAvailableBytes(TaskContext.get());
+                            }
+                            return record;
+                          })
+                      .partitionBy(new HashPartitioner(2000));
+              TaskLog log = TaskLog.attach(context);
+              assertThat(records.coalesce(1).count()).isEqualTo(100);
+              assertThat(getFallbackCount(context)).isEqualTo(fallbackCount + 1);
+              assertThat(log.getFailures()).singleElement().asString().contains("quota");
+              waitUntilShuffleFallsBack(context, false);
+            })
+        .join();
+  }
+
+  @Test
+  void movesBarrierStageWhoseOtherTaskWaits() {
+    submitApplication(
+            (session, context) -> {
+              long fallbackCount = getFallbackCount(context);
+              JavaPairRDD<Integer, byte[]> records =
+                  JavaPairRDD.fromJavaRDD(
+                          createIntegers(context, 2, 2)
+                              .rdd()
+                              .barrier()
+                              .mapPartitions(
+                                  new BarrierGenerator(),
+                                  false,
+                                  ClassTag$.MODULE$.<Tuple2<Integer, byte[]>>apply(Tuple2.class))
+                              .toJavaRDD())
+                      .partitionBy(new HashPartitioner(2));
+              assertThat(records.countAsync().get(2, TimeUnit.MINUTES)).isEqualTo(100);
+              assertThat(getFallbackCount(context)).isEqualTo(fallbackCount + 1);
               waitUntilShuffleFallsBack(context, false);
             })
         .join();
@@ -219,6 +292,38 @@ class LongLivedApplicationIT {
               return new Tuple2<>(key, value);
             })
         .iterator();
+  }
+
+  /** Task 0 writes the records, and task 1 waits for it. */
+  private static final class BarrierGenerator
+      extends AbstractFunction1<
+          scala.collection.Iterator<Integer>, scala.collection.Iterator<Tuple2<Integer, byte[]>>>
+      implements Serializable {
+    private static final long serialVersionUID = 1L;
+
+    @Override
+    public scala.collection.Iterator<Tuple2<Integer, byte[]>> apply(
+        scala.collection.Iterator<Integer> input) {
+      Iterator<Tuple2<Integer, byte[]>> records =
+          input.next() == 0 ? generateRecords() : Collections.emptyIterator();
+      return new AbstractIterator<>() {
+        private boolean hasSynchronized;
+
+        @Override
+        public boolean hasNext() {
+          if (!records.hasNext() && !hasSynchronized) {
+            hasSynchronized = true;
+            BarrierTaskContext.get().barrier();
+          }
+          return !hasSynchronized;
+        }
+
+        @Override
+        public Tuple2<Integer, byte[]> next() {
+          return records.next();
+        }
+      };
+    }
   }
 
   private static void sendSignal(String name, Object pid) throws Exception {

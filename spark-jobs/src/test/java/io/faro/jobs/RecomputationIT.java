@@ -3,32 +3,28 @@ package io.faro.jobs;
 import static io.faro.jobs.Datasets.assertComplete;
 import static io.faro.jobs.Datasets.createIntegers;
 import static io.faro.jobs.Datasets.shuffle;
+import static io.faro.jobs.RandomData.ID_COUNT;
+import static io.faro.jobs.RandomData.NONDETERMINISM_ERROR;
+import static io.faro.jobs.RandomData.assertAllIds;
+import static io.faro.jobs.RandomData.createRandomRows;
+import static io.faro.jobs.RandomData.partitionRandomly;
+import static io.faro.jobs.RandomData.waitAfterReading;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.Test;
 import scala.Tuple2;
 
 /** Data loss under executor processes. Two reducers read at a time, and then wait at the gate. */
 @ForEachSparkVersion
 class RecomputationIT {
-  private static final int ID_COUNT = 10_000;
-
-  /** Faro's error, or that of Spark's own row checksums. */
-  private static final String NONDETERMINISM_ERROR = "(?s).*(nondeterministic|indeterminate).*";
-
   private final SparkEnvironment environment;
   private final RemoteSpark spark;
   private final Gate gate;
@@ -125,7 +121,7 @@ class RecomputationIT {
           // An array has an identity hash code, and Java serialization shares its class.
           JavaRDD<Integer> ids =
               createIntegers(context, ID_COUNT, 2)
-                  .mapPartitions(RecomputationIT::reorderRandomly)
+                  .mapPartitions(RandomData::reorderRandomly)
                   .mapToPair(id -> new Tuple2<>(id, new int[] {id}))
                   .partitionBy(new HashPartitioner(4))
                   .map(record -> record._2()[0]);
@@ -158,46 +154,5 @@ class RecomputationIT {
     CompletableFuture<?> job = spark.submitToExecutors(application);
     environment.eraseServersAtGate(gate, arrivalCount, job);
     job.join();
-  }
-
-  private static Dataset<Row> createRandomRows(SparkSession session) {
-    return session
-        .range(0, ID_COUNT, 1, 2)
-        .selectExpr("int(id)", "java_method('java.lang.Math', 'random') AS key");
-  }
-
-  /** Gives each of four partitions a fixed number of random ids. */
-  private static JavaRDD<Integer> partitionRandomly(JavaRDD<Integer> ids) {
-    return ids.mapPartitionsToPair(
-            input -> {
-              List<Tuple2<Integer, Integer>> pairs = new ArrayList<>();
-              reorderRandomly(input)
-                  .forEachRemaining(id -> pairs.add(new Tuple2<>(pairs.size() % 4, id)));
-              return pairs.iterator();
-            })
-        .partitionBy(new HashPartitioner(4))
-        .values();
-  }
-
-  private static Iterator<Integer> reorderRandomly(Iterator<Integer> input) {
-    List<Integer> ids = new ArrayList<>();
-    input.forEachRemaining(ids::add);
-    Collections.shuffle(ids);
-    return ids.iterator();
-  }
-
-  private static <T> JavaRDD<T> waitAfterReading(JavaRDD<T> rdd, Gate gate) {
-    return rdd.mapPartitions(
-        input -> {
-          List<T> records = new ArrayList<>();
-          input.forEachRemaining(records::add);
-          gate.pass();
-          return records.iterator();
-        });
-  }
-
-  private static void assertAllIds(List<Integer> ids) {
-    assertThat(ids.stream().distinct().count()).isEqualTo(ID_COUNT);
-    assertThat(ids).hasSize(ID_COUNT);
   }
 }

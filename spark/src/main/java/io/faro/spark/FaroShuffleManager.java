@@ -8,10 +8,10 @@ import io.faro.spark.read.FaroShuffleReader;
 import io.faro.spark.read.MapOutputs;
 import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
-import io.faro.spark.write.FallbackWriter;
 import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskSerializers;
 import io.faro.spark.shuffle.TaskShuffle;
+import io.faro.spark.write.FallbackWriter;
 import io.faro.spark.write.FaroShuffleWriter;
 import java.io.IOException;
 import org.apache.spark.ShuffleDependency;
@@ -103,7 +103,8 @@ public final class FaroShuffleManager extends SortShuffleManager {
       ShuffleReader<K, C> reader =
           super.getReader(
               handle, startMapIndex, endMapIndex, startPartition, endPartition, context, metrics);
-      // Spark has taken its own snapshot, which is the pinned one only if nothing has changed since.
+      // Spark has taken its own snapshot, which is the pinned one only if nothing has changed
+      // since.
       MapOutputs.load(faroHandle, range);
       return reader;
     }

@@ -103,7 +103,9 @@ final class ClusterSession {
   /** Records that no server accepts a map's blocks. It counts until a coordinator answers. */
   void recordWriteStall() {
     writeStalledInOutage =
-        findApplication().filter(current -> isRenewalOverdue(current.getClusterStatus())).isPresent();
+        findApplication()
+            .filter(current -> isRenewalOverdue(current.getClusterStatus()))
+            .isPresent();
   }
 
   /** Ends the application, which deletes its data. */

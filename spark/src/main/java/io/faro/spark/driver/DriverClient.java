@@ -7,8 +7,8 @@ import io.faro.client.OutOfSpaceException;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
 import io.faro.spark.shuffle.TaskReport;
-import io.faro.transport.rpc.RpcException;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
@@ -73,7 +73,8 @@ public final class DriverClient {
   }
 
   /**
-   * A writer's cancellation check. It reports a stall after 5, 10, 20 and so on seconds without progress.
+   * A writer's cancellation check. It reports a stall after 5, 10, 20 and so on seconds without
+   * progress.
    */
   public void checkWriteWait() {
     context.killTaskIfInterrupted();

@@ -56,8 +56,8 @@ final class EmbeddedContent {
   }
 
   /**
-   * Throws if {@code lineage} has both a shuffle and data from an earlier content of it. Records the
-   * data of the RDDs that the stage attempt may checkpoint.
+   * Throws if {@code lineage} has both a shuffle and data from an earlier content of it. Records
+   * the data of the RDDs that the stage attempt may checkpoint.
    */
   void prepareAttempt(Lineage lineage) {
     for (RDD<?> rdd : lineage.getRdds()) {

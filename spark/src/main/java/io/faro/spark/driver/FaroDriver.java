@@ -97,7 +97,10 @@ public final class FaroDriver {
         new ShuffleOutputs((MapOutputTrackerMaster) current.env().mapOutputTracker(), shuffleId);
     DriverShuffle shuffle =
         new DriverShuffle(
-            dependency, outputs, new ShufflePlacer(spec, current, cluster, outputs, metrics), hooks.attempts());
+            dependency,
+            outputs,
+            new ShufflePlacer(spec, current, cluster, outputs, metrics),
+            hooks.attempts());
     shuffles.addShuffle(shuffle);
     TaskReport report =
         new TaskReport(shuffleId, task -> hooks.consistency().checkTask(shuffle, task));

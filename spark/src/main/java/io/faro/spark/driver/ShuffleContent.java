@@ -58,6 +58,9 @@ final class ShuffleContent {
             version.shuffleId());
       }
       inputVersion = version;
+      // The recomputed outputs are part of this change. A second one would fail the job's rerun.
+      lastChange = version;
+      contentHash = NO_HASH;
       pinnedHash = NO_HASH;
       outputs.unregisterAll();
     } else if (!staleAttemptIds.isEmpty()) {

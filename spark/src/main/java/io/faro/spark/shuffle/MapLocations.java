@@ -21,10 +21,7 @@ public final class MapLocations {
   public static BlockManagerId create(int locationHint, long digest) {
     // Spark requires a positive port.
     return BlockManagerId$.MODULE$.apply(
-        EXECUTOR_ID,
-        HOST,
-        locationHint + 1,
-        Option.apply(encodeDigest(digest)));
+        EXECUTOR_ID, HOST, locationHint + 1, Option.apply(encodeDigest(digest)));
   }
 
   /** Returns false for an output of the built-in shuffle. */
@@ -47,8 +44,8 @@ public final class MapLocations {
   }
 
   /**
-   * Returns a hash that is equal only for statuses with the same records. A built-in location has no
-   * digest, so its attempt must be the same.
+   * Returns a hash that is equal only for statuses with the same records. A built-in location has
+   * no digest, so its attempt must be the same.
    */
   public static long hashStatuses(MapStatus[] statuses) {
     long hash = 1;

@@ -73,12 +73,7 @@ public final class TaskReport extends AccumulatorV2<Long, Optional<TaskReport.Su
   public void add(Long builtInDigest) {
     Success task = success;
     if (task != null) {
-      success =
-          new Success(
-              task.stageId(),
-              task.stageAttempt(),
-              task.attemptId(),
-              builtInDigest);
+      success = new Success(task.stageId(), task.stageAttempt(), task.attemptId(), builtInDigest);
     }
   }
 

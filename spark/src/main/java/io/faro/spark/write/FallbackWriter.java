@@ -20,8 +20,8 @@ import scala.Tuple2;
 import scala.collection.Iterator;
 
 /**
- * Writes one map attempt to the built-in shuffle, and reports the digest that it would have in Faro.
- * Spark's writers combine and serialize records internally, so it reads their output back.
+ * Writes one map attempt to the built-in shuffle, and reports the digest that it would have in
+ * Faro. Spark's writers combine and serialize records internally, so it reads their output back.
  */
 public final class FallbackWriter<K, V> extends ShuffleWriter<K, V> {
   private static final Logger LOG = LoggerFactory.getLogger(FallbackWriter.class);
@@ -49,7 +49,8 @@ public final class FallbackWriter<K, V> extends ShuffleWriter<K, V> {
       handle.getTaskReport().add(computeDigest());
     } catch (Exception e) {
       // A record may be unable to serialize its copy. The attempt then equals no other.
-      LOG.warn("Cannot compute the digest of attempt {} of shuffle {}", mapId, handle.shuffleId(), e);
+      LOG.warn(
+          "Cannot compute the digest of attempt {} of shuffle {}", mapId, handle.shuffleId(), e);
     }
   }
 

@@ -96,7 +96,12 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
     }
     if (dependency.mapSideCombine()) {
       records =
-          SparkVersions.createSorter(context, dependency.aggregator(), Option.apply(partitioner), dependency.keyOrdering(), serializer)
+          SparkVersions.createSorter(
+                  context,
+                  dependency.aggregator(),
+                  Option.apply(partitioner),
+                  dependency.keyOrdering(),
+                  serializer)
               .insertAllAndUpdateMetrics(records);
     }
     while (records.hasNext()) {

@@ -19,8 +19,8 @@ import static java.io.ObjectStreamConstants.TC_STRING;
 import static java.io.ObjectStreamConstants.baseWireHandle;
 
 import io.faro.core.Hashing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -56,6 +56,13 @@ final class JavaStreamHasher {
 
   private static final class ClassDescriptor {
     long nameHash;
+
+    /** 0 unless the class is an array of primitives. */
+    int elementBytes;
+
+    /** 0 unless the class is unordered. */
+    int entryLength;
+
     int flags;
     int primitiveBytes;
     int objectFieldCount;
@@ -64,7 +71,8 @@ final class JavaStreamHasher {
 
   private final IncrementalInput input = new IncrementalInput();
   private final LongArrayList hashesByHandle = new LongArrayList();
-  private final Map<Long, ClassDescriptor> descriptorsByHash = new HashMap<>();
+  private final Long2ObjectOpenHashMap<ClassDescriptor> descriptorsByHash =
+      new Long2ObjectOpenHashMap<>();
   private int openObjectCount;
   private int topLevelObjectCount;
   private long partialRecordHash;
@@ -167,22 +175,21 @@ final class JavaStreamHasher {
     } else if (tag == TC_ENUM) {
       readObjects(1, classHash, next);
     } else if (tag == TC_ARRAY) {
-      Integer elementBytes = ELEMENT_BYTES_BY_NAME_HASH.get(type.nameHash);
       input.readNumber(
           Integer.BYTES,
           length -> {
-            if (elementBytes == null) {
+            if (type.elementBytes == 0) {
               readObjects(length, classHash, next);
             } else {
-              input.readBytes(length * elementBytes, combineWith(classHash, next));
+              input.readBytes(length * type.elementBytes, combineWith(classHash, next));
             }
           });
     } else if ((type.flags & SC_EXTERNALIZABLE) != 0) {
       readAnnotation(classHash, next);
-    } else if (ENTRY_LENGTHS_BY_NAME_HASH.containsKey(type.nameHash)) {
+    } else if (type.entryLength > 0) {
       // The primitive fields and the block data hold only the table's capacity and size.
-      int entryLength = ENTRY_LENGTHS_BY_NAME_HASH.get(type.nameHash);
-      input.readBytes(type.primitiveBytes, ignored -> readEntries(entryLength, classHash, next));
+      input.readBytes(
+          type.primitiveBytes, ignored -> readEntries(type.entryLength, classHash, next));
     } else {
       readClassData(type, classHash, next);
     }
@@ -192,6 +199,10 @@ final class JavaStreamHasher {
   private void readClassData(@Nullable ClassDescriptor type, long seed, LongConsumer next) {
     if (type == null) {
       next.accept(seed);
+      return;
+    }
+    if (type.primitiveBytes + type.objectFieldCount == 0 && (type.flags & SC_WRITE_METHOD) == 0) {
+      readClassData(type.parent, seed, next);
       return;
     }
     readClassData(
@@ -243,7 +254,8 @@ final class JavaStreamHasher {
           } else {
             LongConsumer addEntry = hash -> readEntries(entryLength, sum + hash, next);
             readContent(
-                (byte) tag, hash -> readObjects(entryLength - 1, Hashing.combine(1, hash), addEntry));
+                (byte) tag,
+                hash -> readObjects(entryLength - 1, Hashing.combine(1, hash), addEntry));
           }
         });
   }
@@ -254,6 +266,8 @@ final class JavaStreamHasher {
         Short.BYTES,
         nameHash -> {
           type.nameHash = nameHash;
+          type.elementBytes = ELEMENT_BYTES_BY_NAME_HASH.getOrDefault(nameHash, 0);
+          type.entryLength = ENTRY_LENGTHS_BY_NAME_HASH.getOrDefault(nameHash, 0);
           // The serial version, then one byte of flags and two of the field count.
           input.readBytes(
               Long.BYTES,

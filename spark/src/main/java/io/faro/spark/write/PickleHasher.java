@@ -1,12 +1,16 @@
 package io.faro.spark.write;
 
 import io.faro.core.Hashing;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 
 /**
@@ -20,6 +24,9 @@ final class PickleHasher {
   private static final int PROTO = 0x80;
   private static final int MIN_PROTOCOL = 4;
 
+  /** A pickler memoizes every object, so a full memo takes several times the pickle's size. */
+  private static final int MAX_FULLY_MEMOIZED_BYTES = 1 << 20;
+
   /** The memo shares a container's node, which changes when the container is filled. */
   private static final class Node {
     long hash;
@@ -32,21 +39,27 @@ final class PickleHasher {
 
   private final ByteBuffer input;
   private final List<Node> stack = new ArrayList<>();
-  private final List<Node> memo = new ArrayList<>();
+  private final Int2ObjectOpenHashMap<Node> memo = new Int2ObjectOpenHashMap<>();
+  private final IntPredicate retainedIndexes;
+  private final BitSet referencedIndexes = new BitSet();
+  private int memoSize;
   private final IntArrayList marks = new IntArrayList();
   private final LongArrayList elementHashes = new LongArrayList();
 
-  private PickleHasher(byte[] pickle) {
+  private PickleHasher(byte[] pickle, IntPredicate retainedIndexes) {
+    this.retainedIndexes = retainedIndexes;
     this.input = ByteBuffer.wrap(pickle).order(ByteOrder.LITTLE_ENDIAN);
   }
 
   /** Passes each element's hash to {@code action}, or one hash of all bytes for another format. */
   static void hashListElements(byte[] pickle, LongConsumer action) {
-    PickleHasher hasher = new PickleHasher(pickle);
-    if (pickle.length > 2
-        && (pickle[0] & 0xFF) == PROTO
-        && pickle[1] >= MIN_PROTOCOL
-        && hasher.parseList()) {
+    IntPredicate retainedIndexes = index -> true;
+    if (pickle.length > MAX_FULLY_MEMOIZED_BYTES) {
+      PickleHasher firstPass = new PickleHasher(pickle, index -> false);
+      retainedIndexes = firstPass.parseList() ? firstPass.referencedIndexes::get : index -> false;
+    }
+    PickleHasher hasher = new PickleHasher(pickle, retainedIndexes);
+    if (hasher.parseList()) {
       hasher.elementHashes.forEach(action);
     } else {
       hasher.input.rewind();
@@ -58,7 +71,9 @@ final class PickleHasher {
   /** The output of a job's own serializer may only start like a pickled list. */
   private boolean parseList() {
     try {
-      return runOpcodes()
+      return (input.get(0) & 0xFF) == PROTO
+          && input.get(1) >= MIN_PROTOCOL
+          && runOpcodes()
           && !input.hasRemaining()
           && stack.size() == 1
           && stack.get(0).hash == Hashing.combine(']', 0);
@@ -81,9 +96,9 @@ final class PickleHasher {
         case '(' -> marks.push(stack.size()); // MARK
         case '0' -> popHash(); // POP
         case '1' -> popTuple(marks.popInt()); // POP_MARK
-        case 0x94 -> memo.add(stack.get(stack.size() - 1)); // MEMOIZE
-        case 'h' -> stack.add(memo.get(readByte())); // BINGET
-        case 'j' -> stack.add(memo.get(input.getInt())); // LONG_BINGET
+        case 0x94 -> memoizeTop(); // MEMOIZE
+        case 'h' -> pushMemoized(readByte()); // BINGET
+        case 'j' -> pushMemoized(input.getInt()); // LONG_BINGET
         // NONE, NEWTRUE, NEWFALSE, EMPTY_TUPLE, EMPTY_LIST, EMPTY_DICT, EMPTY_SET
         case 'N', 0x88, 0x89, ')', ']', '}', 0x8F -> {
           pushHash(Hashing.combine(opcode, 0));
@@ -117,6 +132,19 @@ final class PickleHasher {
         }
       }
     }
+  }
+
+  private void memoizeTop() {
+    if (retainedIndexes.test(memoSize)) {
+      memo.put(memoSize, stack.get(stack.size() - 1));
+    }
+    memoSize++;
+  }
+
+  private void pushMemoized(int index) {
+    referencedIndexes.set(Objects.checkIndex(index, memoSize));
+    Node node = memo.get(index);
+    stack.add(node != null ? node : new Node(index));
   }
 
   /** The order matters in a subclass such as {@code OrderedDict}. */

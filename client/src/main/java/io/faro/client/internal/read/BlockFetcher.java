@@ -12,6 +12,7 @@ import io.faro.core.block.BlockRanges;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -165,17 +166,20 @@ final class BlockFetcher {
 
   private RangeFetch newFetch(Transfer transfer, ServerLink link) {
     ReadRequest request = table.getRequest();
-    BlockRanges ranges = new BlockRanges();
+    record Range(int partition, long attemptId, int start, int end) {}
+    List<Range> windowRanges = new ArrayList<>();
     transfer.window.forEachRange(
         transfer.slots,
         (stream, start, end) ->
-            ranges.add(
-                request.getAttemptId(stream),
-                request.getPartition(stream),
-                start,
-                end - start,
-                false,
-                0));
+            windowRanges.add(
+                new Range(request.getPartition(stream), request.getAttemptId(stream), start, end)));
+    // The protocol requires this order, and a request may deliver its attempts in another.
+    windowRanges.sort(
+        Comparator.comparingInt(Range::partition).thenComparingLong(Range::attemptId));
+    BlockRanges ranges = new BlockRanges();
+    for (Range range : windowRanges) {
+      ranges.add(range.attemptId, range.partition, range.start, range.end - range.start, false, 0);
+    }
     return new RangeFetch(
         link,
         handle.getKey(),

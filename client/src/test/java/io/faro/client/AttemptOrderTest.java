@@ -1,0 +1,43 @@
+package io.faro.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class AttemptOrderTest extends ClientTestBase {
+  private boolean usesPreviousVersion;
+
+  @Override
+  boolean hasPreviousVersionServers() {
+    return usesPreviousVersion;
+  }
+
+  /** The small streams arrive with the index, and the large ones are fetched. */
+  @ParameterizedTest
+  @CsvSource({"10, false", "2000, false", "10, true", "2000, true"})
+  void deliversAttemptsInTheOrderOfTheirAddition(int byteCount, boolean previousVersion) {
+    usesPreviousVersion = previousVersion;
+    startCluster(3);
+    List<Long> attemptIds = List.of(7L, 1L, 20L, 3L, 2L);
+    ReadRequest.Builder request = ReadRequest.newBuilder().keepAttemptOrder();
+    for (long attemptId : attemptIds) {
+      int hint = commitAttempt(attemptId, byteCount).locationHint();
+      request.addStream(attemptId, hint, 1).addStream(attemptId, hint, 0);
+    }
+    RecordedRead read = new RecordedRead(client.newReader(handle, request.build()));
+    read.readToEnd();
+    await(read.result, Duration.ofSeconds(5));
+
+    StringBuilder expected = new StringBuilder();
+    for (int partition = 0; partition < 2; partition++) {
+      for (long attemptId : attemptIds) {
+        String bytes = writtenStreams.get(partition).get(attemptId);
+        expected.append(partition + "/" + attemptId + ":" + bytes + "\n");
+      }
+    }
+    assertThat(read.output.toString()).isEqualTo(expected.toString());
+  }
+}

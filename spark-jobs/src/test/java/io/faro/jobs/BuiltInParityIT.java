@@ -1,0 +1,195 @@
+package io.faro.jobs;
+
+import static io.faro.jobs.Datasets.assertComplete;
+import static io.faro.jobs.Datasets.createIntegers;
+import static io.faro.jobs.Datasets.shuffle;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.SparkConf;
+import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.rdd.ShuffledRDD;
+import org.apache.spark.serializer.KryoSerializer;
+import org.junit.jupiter.api.Test;
+import scala.Tuple2;
+import scala.math.Ordering$;
+
+/** Unusual jobs without any fault, which must work as they do with the built-in shuffle. */
+@ForEachSparkVersion
+class BuiltInParityIT {
+  private final RemoteSpark spark;
+
+  BuiltInParityIT(int majorVersion, SparkEnvironment environment) throws IOException {
+    spark = environment.getSpark(majorVersion);
+  }
+
+  @Test
+  void combinesOnlyKeysOfTheSamePartition() {
+    spark.runApplication(
+        (session, context) ->
+            assertThat(
+                    createIntegers(context, 10, 1)
+                        .mapToPair(id -> new Tuple2<>(id < 4 ? 0.0 : -0.0, 1))
+                        .reduceByKey(Integer::sum, 10)
+                        .map(Tuple2::toString)
+                        .collect())
+                .containsExactlyInAnyOrder("(0.0,4)", "(-0.0,6)"));
+  }
+
+  @Test
+  void combinesKeysThatTheOrderingTies() {
+    spark.runApplication(
+        Map.of("spark.shuffle.spill.numElementsForceSpillThreshold", "100"),
+        (session, context) -> {
+          JavaPairRDD<String, Integer> counts =
+              createIntegers(context, 4000, 4)
+                  .mapToPair(id -> new Tuple2<>((id / 500 % 2 == 0 ? "a" : "A") + id % 500, 1))
+                  .reduceByKey(Integer::sum, 1);
+          @SuppressWarnings("unchecked")
+          var rdd = (ShuffledRDD<String, ?, ?>) (Object) counts.rdd();
+          rdd.setKeyOrdering(Ordering$.MODULE$.comparatorToOrdering(String.CASE_INSENSITIVE_ORDER));
+          assertThat(counts.values().collect()).hasSize(1000).containsOnly(4);
+        });
+  }
+
+  @Test
+  void supportsOtherSerializersThatAreNotRelocatable() {
+    spark.runApplication(
+        Map.of("spark.serializer", BuiltInParityIT.class.getName() + "$UnrelocatableSerializer"),
+        (session, context) ->
+            assertThat(
+                    createIntegers(context, 1000, 2)
+                        .mapToPair(id -> new Tuple2<>(id, new int[] {id}))
+                        .partitionBy(new HashPartitioner(4))
+                        .map(row -> row._2()[0])
+                        .reduce(Integer::sum))
+                .isEqualTo(499_500));
+  }
+
+  @Test
+  void serializesEachValueOnce() {
+    spark.runApplication(
+        (session, context) ->
+            assertThat(
+                    createIntegers(context, 1000, 2)
+                        .mapToPair(id -> new Tuple2<>(id, new StreamedSum(id)))
+                        .partitionBy(new HashPartitioner(4))
+                        .map(row -> row._2().sum)
+                        .reduce(Integer::sum))
+                .isEqualTo(499_500));
+  }
+
+  @Test
+  void writerSpillsForAnotherThreadOfItsTask() {
+    spark.runApplication(
+        Map.of("spark.master", "local[1]"),
+        (session, context) -> {
+          JavaRDD<Integer> ids =
+              createIntegers(context, 100_000, 1)
+                  .map(
+                      id -> {
+                        TaskContext task = TaskContext.get();
+                        if (id == 90_000) {
+                          assertThat(task.taskMemoryManager().getMemoryConsumptionForThisTask())
+                              .isPositive();
+                          CompletableFuture.runAsync(() -> TaskMemory.measureAvailableBytes(task))
+                              .join();
+                          assertThat(task.taskMemoryManager().getMemoryConsumptionForThisTask())
+                              .isZero();
+                        }
+                        return id;
+                      });
+          assertComplete(shuffle(ids, 100), 100_000);
+        });
+  }
+
+  @Test
+  void readIndexLeavesMemoryForOtherOperators() {
+    spark.runApplication(
+        Map.of(
+            "spark.testing.reservedMemory", "0",
+            "spark.testing.memory", "20000000",
+            "spark.sql.shuffle.partitions", "4000",
+            "spark.sql.adaptive.coalescePartitions.parallelismFirst", "false"),
+        (session, context) ->
+            // One task reads 4,000 partitions of 50 maps. It may use 12 MB.
+            assertThat(
+                    session
+                        .sql("SELECT /*+ REPARTITION(id) */ id FROM range(0, 1000, 1, 50)")
+                        .javaRDD()
+                        .mapPartitions(
+                            rows ->
+                                List.of(TaskMemory.measureAvailableBytes(TaskContext.get()))
+                                    .iterator())
+                        .collect())
+                .singleElement()
+                .matches(byteCount -> byteCount > 10_000_000));
+  }
+
+  @Test
+  void accountsForObjectsThatJavaSerializationRetains() {
+    spark
+        .submitToExecutors(
+            (session, context) ->
+                // The objects take over 600 MB, and each executor has a heap of 512 MiB.
+                assertThat(
+                        createIntegers(context, 30_000, 1)
+                            .mapToPair(id -> new Tuple2<>(id, createTable(id)))
+                            .partitionBy(new HashPartitioner(2000))
+                            .coalesce(2)
+                            .count())
+                    .isEqualTo(30_000))
+        .join();
+  }
+
+  private static Map<Integer, Integer> createTable(int id) {
+    Map<Integer, Integer> table = new HashMap<>();
+    IntStream.range(1000, 1200).forEach(key -> table.put(key, key + id));
+    return table;
+  }
+
+  /** Like Kryo without its automatic reset. */
+  public static final class UnrelocatableSerializer extends KryoSerializer {
+    private static final long serialVersionUID = 1L;
+
+    public UnrelocatableSerializer(SparkConf conf) {
+      super(conf);
+    }
+
+    @Override
+    public boolean supportsRelocationOfSerializedObjects() {
+      return false;
+    }
+  }
+
+  /** Its serialization consumes its source. */
+  private static final class StreamedSum implements Serializable {
+    private static final long serialVersionUID = 1L;
+
+    private final transient IntStream source;
+    private transient int sum;
+
+    StreamedSum(int value) {
+      this.source = IntStream.of(value);
+    }
+
+    private void writeObject(ObjectOutputStream output) throws IOException {
+      output.writeInt(source.sum());
+    }
+
+    private void readObject(ObjectInputStream input) throws IOException {
+      sum = input.readInt();
+    }
+  }
+}
