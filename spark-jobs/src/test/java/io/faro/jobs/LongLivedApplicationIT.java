@@ -9,9 +9,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
+import io.faro.cli.local.LocalNode;
 import io.faro.testing.faults.FaultyServerMain;
 import io.faro.testing.faults.FullDisks;
 import io.faro.testing.harness.NodeMains;
+import io.faro.testing.harness.Nodes;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.ListApplicationsRequest;
 import java.io.IOException;
@@ -237,7 +239,6 @@ class LongLivedApplicationIT {
   @Test
   void registersAgainAfterItsLeaseHasExpired() throws Exception {
     Gate pauseGate = gate;
-    Object driverPid = spark.submitCall(conf -> ProcessHandle.current().pid()).join();
     CompletableFuture<?> job =
         submitApplication(
             (session, context) -> {
@@ -252,15 +253,42 @@ class LongLivedApplicationIT {
               assertThat(getFallbackCount(context)).isEqualTo(fallbackCount);
             });
     pauseGate.awaitArrivals(1, job);
+    pauseDriverBeyondItsLease(() -> {});
+    pauseGate.open();
+    job.join();
+  }
+
+  @Test
+  void fallsBackWhenOnlyServersKnowThatTheApplicationHasEnded() throws Exception {
+    Gate pauseGate = gate;
+    CompletableFuture<?> job =
+        submitApplication(
+            (session, context) -> {
+              JavaPairRDD<Integer, String> shuffled = shuffle(createIntegers(context, 900, 3), 2);
+              assertComplete(shuffled, 900);
+              pauseGate.pass();
+              assertComplete(shuffled, 900);
+            });
+    pauseGate.awaitArrivals(1, job);
+    try {
+      pauseDriverBeyondItsLease(Leases::stopCoordinatorsAfterHeartbeats);
+      pauseGate.open();
+      job.join();
+    } finally {
+      Leases.restartCoordinators();
+    }
+  }
+
+  private void pauseDriverBeyondItsLease(Runnable expiryAction) throws Exception {
+    Object driverPid = spark.submitCall(conf -> ProcessHandle.current().pid()).join();
     Object applicationId = spark.submitCall(conf -> SparkEnv.get().conf().getAppId()).join();
     sendSignal("STOP", driverPid);
     try {
       Leases.waitUntilExpired(cluster, applicationId);
+      expiryAction.run();
     } finally {
       sendSignal("CONT", driverPid);
     }
-    pauseGate.open();
-    job.join();
   }
 
   private CompletableFuture<?> submitApplication(RemoteSpark.Application application) {
@@ -333,6 +361,17 @@ class LongLivedApplicationIT {
 
   /** A class of its own, because the driver's JVM lacks the types of its lambdas. */
   private static final class Leases {
+    /** The servers learn of an expiry from the answer to a heartbeat. */
+    static void stopCoordinatorsAfterHeartbeats() {
+      LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+      cluster.getCoordinators().forEach(Nodes::killAndHold);
+    }
+
+    static void restartCoordinators() throws Exception {
+      cluster.getCoordinators().forEach(LocalNode::release);
+      cluster.awaitServing();
+    }
+
     static void waitUntilExpired(LocalCluster cluster, Object applicationId) {
       Awaitility.await()
           .atMost(Duration.ofMinutes(2))

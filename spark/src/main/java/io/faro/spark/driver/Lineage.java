@@ -3,10 +3,9 @@ package io.faro.spark.driver;
 import io.faro.spark.compat.SparkVersions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +19,9 @@ import org.apache.spark.rdd.RDD;
 final class Lineage {
   private record Visit(RDD<?> rdd, Iterator<Dependency<?>> remainingDependencies) {}
 
-  private final Map<RDD<?>, List<Dependency<?>>> dependencies = new IdentityHashMap<>();
+  private final Map<RDD<?>, List<Dependency<?>>> dependencies = new HashMap<>();
   private final List<RDD<?>> rdds = new ArrayList<>();
-  private final Set<RDD<?>> stageRdds = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<RDD<?>> stageRdds = new HashSet<>();
   private final Set<Integer> shuffleIds = new HashSet<>();
 
   Lineage(RDD<?> root) {

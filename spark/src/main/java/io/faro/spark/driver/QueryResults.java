@@ -1,10 +1,8 @@
 package io.faro.spark.driver;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -90,7 +88,7 @@ final class QueryResults {
    */
   private Set<RDD<?>> listPlanRdds(
       RDD<?> root, Lineage lineage, Result result, boolean isInExecution) {
-    Set<RDD<?>> descendants = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<RDD<?>> descendants = new HashSet<>();
     for (RDD<?> rdd : lineage.getRdds()) {
       for (Dependency<?> dependency : lineage.getDependencies(rdd)) {
         if (descendants.contains(dependency.rdd())

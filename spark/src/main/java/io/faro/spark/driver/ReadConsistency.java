@@ -3,7 +3,6 @@ package io.faro.spark.driver;
 import io.faro.spark.shuffle.TaskReport;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -135,7 +134,7 @@ final class ReadConsistency {
 
   /** Discards stale map outputs, pins the stage's inputs, and returns the version of each RDD. */
   private Map<RDD<?>, ContentChange> updateVersions(Lineage lineage) {
-    Map<RDD<?>, ContentChange> versions = new IdentityHashMap<>();
+    Map<RDD<?>, ContentChange> versions = new HashMap<>();
     for (RDD<?> rdd : lineage.getRdds()) {
       ContentChange version = embeddedContent.getVersion(rdd);
       for (Dependency<?> dependency : lineage.getDependencies(rdd)) {

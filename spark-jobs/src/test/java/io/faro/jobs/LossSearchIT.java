@@ -1,0 +1,90 @@
+package io.faro.jobs;
+
+import static io.faro.jobs.Datasets.assertComplete;
+import static io.faro.jobs.Datasets.createIntegers;
+import static io.faro.jobs.Datasets.shuffle;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.ShuffleStatus;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.scheduler.MapStatus;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** One loss must cost one stage attempt. */
+@ForEachSparkVersion
+class LossSearchIT {
+  private final SparkEnvironment environment;
+  private final RemoteSpark spark;
+  private final Gate gate;
+
+  LossSearchIT(int majorVersion, SparkEnvironment environment) throws IOException {
+    this.environment = environment;
+    this.spark = environment.getSpark(majorVersion);
+    this.gate = new Gate(environment.createDirectory());
+  }
+
+  @AfterEach
+  void restartServers() throws Exception {
+    environment.restartServers();
+  }
+
+  @Test
+  void findsAllLostMapsWhileServersAreDown() throws Exception {
+    Gate gate = this.gate;
+    CompletableFuture<?> job =
+        spark.submitApplication(
+            Map.of(
+                "spark.faro.durability", "disk",
+                "spark.faro.read.timeout", "2s",
+                "spark.stage.maxConsecutiveAttempts", "2"),
+            (session, context) -> {
+              // Each map writes to one of 10,000 partitions.
+              JavaPairRDD<Integer, String> shuffled =
+                  shuffle(createIntegers(context, 200, 200).map(id -> 50 * id), 10_000);
+              shuffled.take(1);
+              gate.pass();
+              assertThat(shuffled.coalesce(200).count()).isEqualTo(200);
+            });
+    gate.awaitArrivals(1, job);
+    environment.killServer(0);
+    environment.killServer(1);
+    gate.open();
+    job.join();
+  }
+
+  @Test
+  void readsOutputThatHasReplacedALostOne() throws Exception {
+    Gate gate = this.gate;
+    CompletableFuture<?> job =
+        spark.submitToExecutors(
+            (session, context) -> {
+              MapOutputTrackerMaster tracker =
+                  (MapOutputTrackerMaster) context.env().mapOutputTracker();
+              int shuffleId = context.sc().newShuffleId() + 1;
+              JavaPairRDD<Integer, String> shuffled = shuffle(createIntegers(context, 100, 1), 4);
+              assertComplete(shuffled, 100);
+              ShuffleStatus statuses = tracker.shuffleStatuses().apply(shuffleId);
+              MapStatus lost = statuses.mapStatuses()[0];
+              gate.pass();
+              assertComplete(shuffled, 100);
+              MapStatus intact = statuses.mapStatuses()[0];
+
+              // The executors cache the lost status, and then a late task replaces it.
+              statuses.mapStatuses()[0] = lost;
+              statuses.invalidateSerializedMapOutputStatusCache();
+              tracker.incrementEpoch();
+              shuffled.foreachPartition(records -> {});
+              statuses.mapStatuses()[0] = intact;
+              TaskLog log = TaskLog.attach(context);
+              assertComplete(shuffled, 100);
+              assertThat(log.countFailedStageAttempts()).isLessThanOrEqualTo(1);
+            });
+    environment.eraseServersAtGate(gate, 1, job);
+    job.join();
+  }
+}
