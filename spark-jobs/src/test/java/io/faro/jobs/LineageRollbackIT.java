@@ -187,12 +187,11 @@ class LineageRollbackIT {
         (session, context) -> {
           session.conf().set("spark.sql.adaptive.advisoryPartitionSizeInBytes", "1");
           // The first attempt writes to one skewed partition, and the second to all.
-          Dataset<Row> rows =
-              session
-                  .range(0, ID_COUNT, 1, 2)
-                  .map((MapFunction<Long, Long>) id -> marker.isOpen() ? id : 0, Encoders.LONG())
-                  .hint("rebalance", "value")
-                  .toDF();
+          session
+              .range(0, ID_COUNT, 1, 2)
+              .map((MapFunction<Long, Long>) id -> marker.isOpen() ? id : 0, Encoders.LONG())
+              .createTempView("numbers");
+          Dataset<Row> rows = session.sql("SELECT /*+ REBALANCE(value) */ value FROM numbers");
           assertThat(rows.collectAsList()).hasSize(ID_COUNT);
           marker.open();
           gate.pass();
