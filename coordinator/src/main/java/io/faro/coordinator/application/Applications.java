@@ -253,7 +253,8 @@ public final class Applications {
     }
     for (ApplicationActivity application : runningById.values()) {
       long remainingMillis = application.getMinRemainingReadMillis(oldestMillis);
-      if (remainingMillis != Long.MAX_VALUE) {
+      // Clients send these reports, but only the servers say whether there is anything to read.
+      if (remainingMillis != Long.MAX_VALUE && application.getStoredBytes() > 0) {
         return Optional.of(
             "a read of application %d with disk durability has only %s of read.timeout left"
                 .formatted(application.getId(), Display.formatMillis(remainingMillis)));

@@ -159,7 +159,7 @@ final class Leader {
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
         .addAllSilentServerIds(membership.getSilentServerIds())
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
-        .addAllCoordinatorAddresses(state.getCluster().getCoordinatorAddressesList())
+        .addAllCoordinatorAddresses(group.listVoterAddresses())
         .build();
   }
 
@@ -219,7 +219,7 @@ final class Leader {
             membership.mapEncoder.encodeUpdate(
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
         .setServerLoads(fleetLoad.serverLoads())
-        .addAllCoordinatorAddresses(state.getCluster().getCoordinatorAddressesList())
+        .addAllCoordinatorAddresses(group.listVoterAddresses())
         .build();
   }
 

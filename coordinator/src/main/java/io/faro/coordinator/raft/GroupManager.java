@@ -48,7 +48,7 @@ final class GroupManager implements CoordinatorGroup {
   /** Returns the addresses of the voters and of the intended members. */
   Set<String> listAddresses() {
     Set<String> addresses = new TreeSet<>(intendedAddresses);
-    memberSupplier.get().listVoters().forEach(voter -> addresses.add(voter.getAddress()));
+    addresses.addAll(listVoterAddresses());
     return addresses;
   }
 
@@ -63,6 +63,11 @@ final class GroupManager implements CoordinatorGroup {
   @Override
   public List<CoordinatorStatus> listMembers() {
     return listAddresses().stream().map(this::describeMember).toList();
+  }
+
+  @Override
+  public List<String> listVoterAddresses() {
+    return memberSupplier.get().listVoterAddresses();
   }
 
   @Override

@@ -170,6 +170,10 @@ final class RaftMember implements AutoCloseable {
     return List.copyOf(division.getRaftConf().getAllPeers());
   }
 
+  List<String> listVoterAddresses() {
+    return listVoters().stream().map(RaftPeer::getAddress).distinct().sorted().toList();
+  }
+
   boolean isReconfiguring() {
     return !division.getRaftConf().getPreviousPeers().isEmpty()
         || division.getRaftConf().getLogEntryIndex()

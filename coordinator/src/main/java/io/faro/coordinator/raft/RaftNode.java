@@ -322,7 +322,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
           current,
           leader
               .<List<String>>map(PeerState::getVoterAddressesList)
-              .orElseGet(() -> listVoterAddresses(current)));
+              .orElseGet(current::listVoterAddresses));
     } else if (initialStateStored && current.getStateMachine().hasCluster()) {
       discardInitialState(current.getIdentity());
     }
@@ -377,7 +377,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         .ifPresent(state::setRequesterPosition);
     if (getLeaderTerm() != 0) {
       state
-          .addAllVoterAddresses(listVoterAddresses(getMember()))
+          .addAllVoterAddresses(getMember().listVoterAddresses())
           .setRequesterRemoved(groupManager.isRemoved(request.getRequesterAddress()));
     }
     return state.build();
@@ -418,9 +418,5 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, describeMissingLeader());
     }
     return current;
-  }
-
-  private static List<String> listVoterAddresses(RaftMember member) {
-    return member.listVoters().stream().map(RaftPeer::getAddress).distinct().toList();
   }
 }

@@ -12,6 +12,9 @@ public interface CoordinatorGroup {
   /** Returns the actual and the intended members, this coordinator included. */
   List<CoordinatorStatus> listMembers();
 
+  /** Returns the addresses of the members that have joined, and so have the cluster key. */
+  List<String> listVoterAddresses();
+
   /** Moves the Raft configuration towards {@code addresses}. */
   void requestMembers(List<String> addresses);
 

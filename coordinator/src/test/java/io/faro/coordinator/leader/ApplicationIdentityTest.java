@@ -6,12 +6,18 @@ import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.coordinator.proto.Change;
 import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.ApplicationStatus;
+import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RenewLeaseRequest;
+import io.faro.transport.proto.WaitTimes;
+import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
-/** Request ids and engine ids, which clients choose. */
+/** What a client chooses or claims, and what it is told. */
 class ApplicationIdentityTest {
   private final FakeCluster cluster = new FakeCluster(2);
 
@@ -48,6 +54,41 @@ class ApplicationIdentityTest {
     cluster.failOver();
 
     assertThat(cluster.registerApplication(newRequest("request"))).isEqualTo(7);
+  }
+
+  @Test
+  void leaseNamesNoCoordinatorThatHasNotJoined() {
+    long applicationId = cluster.registerApplication(newRequest("request"));
+    CoordinatorRequest addition = CoordinatorRequest.newBuilder().setAddress("c4:1").build();
+    cluster.assertRefused(
+        leader -> leader.groupAdministration.addCoordinator(addition),
+        ErrorCode.ERROR_CODE_UNAVAILABLE,
+        "has not joined");
+    cluster.runSeconds(2);
+    RenewLeaseRequest renewal =
+        RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
+
+    assertThat(cluster.call(leader -> leader.renewLease(renewal)).getCoordinatorAddressesList())
+        .isEqualTo(cluster.servers.get(0).lastResponse.getCoordinatorAddressesList())
+        .containsExactly("c1:1", "c2:1", "c3:1");
+  }
+
+  @Test
+  void waitReportOfAnApplicationWithoutDataDelaysNoLock() {
+    ApplicationUsage.Builder usage =
+        ApplicationUsage.newBuilder()
+            .setApplicationId(cluster.registerApplication(newRequest("request")))
+            .setWaitTimes(WaitTimes.newBuilder().setMinRemainingReadMillis(0));
+    cluster.servers.get(0).inventory = Inventory.newBuilder().addApplications(usage).build();
+    cluster.runSeconds(3);
+    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+        .isEmpty();
+
+    cluster.servers.get(0).inventory =
+        Inventory.newBuilder().addApplications(usage.setStoredBytes(1)).build();
+    cluster.runSeconds(3);
+    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+        .isPresent();
   }
 
   private static RegisterApplicationRequest.Builder newRequest(String requestId) {

@@ -47,6 +47,11 @@ final class FakeGroup implements CoordinatorGroup {
   }
 
   @Override
+  public List<String> listVoterAddresses() {
+    return List.copyOf(membersByAddress.keySet());
+  }
+
+  @Override
   public void requestMembers(List<String> addresses) {
     requestedAddresses = addresses;
     membersByAddress.keySet().retainAll(addresses);

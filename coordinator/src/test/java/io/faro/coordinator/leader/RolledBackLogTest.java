@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log loses committed entries, with or without {@code coordinator recover}. */
 class RolledBackLogTest {
@@ -114,6 +115,20 @@ class RolledBackLogTest {
     cluster.runSeconds(6);
 
     assertThat(cluster.getStatus(laterServer).getServerId()).isGreaterThan(lostServer.serverId);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-reissued-ids.md")
+  void serverIdIsNotIssuedAgainIfNoRunningServerKnowsIt() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    FakeServer lostServer = cluster.addServer();
+    cluster.runSeconds(3);
+    cluster.servers.forEach(FakeServer::crash);
+    restore(backup);
+    FakeServer laterServer = cluster.addServer();
+    cluster.runSeconds(15);
+
+    assertThat(laterServer.serverId).isNotEqualTo(lostServer.serverId);
   }
 
   @Test

@@ -331,6 +331,7 @@ class UpgradeTest {
             ApplicationUsage.newBuilder()
                 .setApplicationId(applicationId)
                 .setActive(true)
+                .setStoredBytes(1)
                 .setWaitTimes(WaitTimes.newBuilder().setMinRemainingReadMillis(remainingMillis)))
         .build();
   }

@@ -230,6 +230,11 @@ final class SimulatedCoordinators {
       return result;
     }
 
+    @Override
+    public List<String> listVoterAddresses() {
+      return committedState.getCluster().getCoordinatorAddressesList();
+    }
+
     // Membership changes and restarts of coordinators belong to Ratis, and real processes test
     // them. To the upgrade controller the group is empty.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.client.Application;
 import io.faro.client.ApplicationInfo;
+import io.faro.coordinator.proto.ApplicationRecord;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.core.Address;
@@ -15,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A driver is configured with one coordinator, which it then never reaches again. */
+/** How a driver finds the leader after it has lost the coordinator that it knew. */
 class CoordinatorDiscoveryTest extends SimulationTestBase {
   private final SimulatedCluster cluster = startCluster(Topology.withoutRacks(2));
   private final SimulatedClient driver = new SimulatedClient(cluster, "driver");
@@ -48,6 +49,30 @@ class CoordinatorDiscoveryTest extends SimulationTestBase {
     cluster.scheduler.runFor(Duration.ofMinutes(11));
 
     assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  /** With 5,000 applications, a failed renewal backs off for up to 10 s. */
+  @Test
+  void driverThatStartsJobsDoesNotWaitOutItsBackoffAfterAFailover() {
+    ClusterState state = ClusterState.fromSnapshot(cluster.coordinators.takeSnapshot());
+    for (int id = 1; id <= 5_000; id++) {
+      state.applyChange(
+          Change.newBuilder()
+              .setPutApplication(ApplicationRecord.newBuilder().setApplicationId(id))
+              .build());
+    }
+    cluster.coordinators.restartFrom(state.toSnapshot());
+    Application application = driver.registerApplication(cluster);
+    for (int second = 0; second < 300; second++) {
+      if (second % 15 == 0) {
+        cluster.coordinators.killAll();
+      } else if (second % 15 == 2) {
+        cluster.coordinators.electLeader();
+      }
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+      cluster.await("the check", application.ensureRegistered());
+      assertThat(application.getClusterStatus().renewalDelay()).isLessThan(Duration.ofSeconds(5));
+    }
   }
 
   private Application registerAtFirstCoordinator() {

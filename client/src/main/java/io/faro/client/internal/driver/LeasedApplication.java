@@ -47,6 +47,9 @@ public final class LeasedApplication implements Application {
   private static final byte NOT_SERVING_LOAD = (byte) 255;
   private static final Duration LEASE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
+  /** A renewal that is later than this may only be in its backoff, while a leader would answer. */
+  private static final Duration MAX_UNCHECKED_DELAY = Duration.ofSeconds(2);
+
   /** The client's state for the application. Called on the client's loop. */
   public interface Owner {
     void onClusterMap(ClusterMap clusterMap);
@@ -71,7 +74,7 @@ public final class LeasedApplication implements Application {
           ClusterMap.EMPTY, ByteString.EMPTY, RenewLeaseResponse.getDefaultInstance(), 0);
   private volatile @Nullable FaroException stopReason;
 
-  /** Until then the lease cannot have expired, or a check has found no coordinator. */
+  /** Until then no renewal is overdue, or a check has found no coordinator. */
   private volatile long nextLeaseCheckNanos;
 
   private volatile boolean expired;
@@ -301,20 +304,36 @@ public final class LeasedApplication implements Application {
         .setAcceptsMapDelta(true);
   }
 
-  /** Renews the lease at once, without the backoff of the periodic renewals. */
+  /**
+   * Renews the lease at once, without the backoff of the periodic renewals. The future completes
+   * after at most {@link #LEASE_CHECK_TIMEOUT}, and the renewal continues.
+   */
   private CompletableFuture<Void> checkLease() {
     if (leaseCheck.isDone() && stopReason == null) {
       CompletableFuture<Void> check = new CompletableFuture<>();
       leaseCheck = check;
       long startNanos = context.getNanos();
+      EventLoop.Timer timer =
+          context
+              .loop()
+              .schedule(
+                  LEASE_CHECK_TIMEOUT,
+                  () -> {
+                    if (nextLeaseCheckNanos <= startNanos) {
+                      nextLeaseCheckNanos = Long.MAX_VALUE;
+                    }
+                    check.complete(null);
+                  });
       runOnCompletion(
-          coordinators.call(Methods.RENEW_LEASE, newRenewal().build(), LEASE_CHECK_TIMEOUT),
+          coordinators.call(
+              Methods.RENEW_LEASE, newRenewal().build(), context.settings().requestTimeout()),
           (lease, failure) -> {
+            timer.cancel();
             if (failure == null) {
               applyLease(lease, startNanos);
             } else if (stopReason == null && isEndFailure(failure)) {
               onEndedByCluster(failure);
-            } else {
+            } else if (!check.isDone()) {
               nextLeaseCheckNanos = Long.MAX_VALUE;
             }
             check.complete(null);
@@ -361,7 +380,10 @@ public final class LeasedApplication implements Application {
         Duration.ofMillis(Math.max(MIN_RENEW_INTERVAL_MILLIS, lease.getRenewIntervalMillis()));
     coordinators.updateMembers(lease.getCoordinatorAddressesList());
     // A lease lasts at least four intervals.
-    nextLeaseCheckNanos = requestNanos + 3 * renewInterval.toNanos();
+    nextLeaseCheckNanos =
+        requestNanos
+            + renewInterval.toNanos()
+            + Math.min(2 * renewInterval.toNanos(), MAX_UNCHECKED_DELAY.toNanos());
     ClusterMap clusterMap =
         ProtoConversions.applyMapUpdate(view.clusterMap(), lease.getMemberList());
     if (clusterMap.getVersion() > view.clusterMap().getVersion()) {
