@@ -55,6 +55,29 @@ class ReadQueueTest extends ClientTestBase {
     assertThat(client.getStatistics().maxReadWait()).isZero();
   }
 
+  @ParameterizedTest
+  @EnumSource(Durability.class)
+  void waitsForAFullQueueThatAdvances(Durability durability) {
+    startCluster(3, durability);
+    commitAttempt(0, 2000);
+    servers.forEach(server -> server.fullQueueProgress = scheduler::getNanoTime);
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofMinutes(5));
+
+    servers.forEach(server -> server.fullQueueProgress = null);
+
+    assertComplete(read, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void timesOutAtAFullQueueThatHasStopped() {
+    startCluster(3, Durability.DISK);
+    commitAttempt(0, 2000);
+    getServer(1).fullQueueProgress = () -> 7;
+
+    awaitFailure(startRead(client).result, Duration.ofSeconds(120), DataUnavailableException.class);
+  }
+
   private List<RecordedRead> startQueuedReads(Durability durability) {
     startCluster(3, durability);
     commitAttempt(0, 2000);

@@ -26,6 +26,7 @@ import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
+import io.faro.transport.proto.RpcError;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.proto.WriteRefusal;
@@ -46,6 +47,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -72,6 +74,9 @@ final class ScriptedServer {
 
   /** Whether the blocks are in memory, and not only on disk. */
   boolean isCached = true;
+
+  /** If set, every read is refused because the queue is full. */
+  LongSupplier fullQueueProgress;
 
   long queuedDiskBytes;
   int probeCount;
@@ -271,6 +276,13 @@ final class ScriptedServer {
   }
 
   private void answerRead(Call<?, ?> call, boolean isHeld, Runnable read) {
+    if (fullQueueProgress != null) {
+      throw new RpcException(
+          RpcError.newBuilder()
+              .setCode(ErrorCode.ERROR_CODE_UNAVAILABLE)
+              .setQueueProgress(fullQueueProgress.getAsLong())
+              .build());
+    }
     readerSessions.add(call.getSession());
     answer(
         isHeld,

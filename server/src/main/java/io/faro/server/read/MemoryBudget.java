@@ -2,6 +2,7 @@ package io.faro.server.read;
 
 import io.faro.server.request.WaiterDispatcher;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.RpcError;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -99,7 +100,12 @@ final class MemoryBudget {
       long ownHeapBytes = queuedHeapBytesByApplication.getOrDefault(applicationId, 0L);
       if (ownHeapBytes + requestBytes >= MAX_QUEUED_HEAP_BYTES - queuedHeapBytes) {
         return CompletableFuture.failedFuture(
-            newUnavailableException(getWaiterCount() + " requests wait for memory"));
+            new RpcException(
+                RpcError.newBuilder()
+                    .setCode(ErrorCode.ERROR_CODE_UNAVAILABLE)
+                    .setMessage(getWaiterCount() + " requests wait for memory")
+                    .setQueueProgress(grantedBytes)
+                    .build()));
       }
       waitersByApplication
           .computeIfAbsent(applicationId, key -> new PriorityQueue<>(DEADLINE_ORDER))

@@ -2,6 +2,7 @@ package io.faro.client.internal.connection;
 
 import com.google.protobuf.MessageLite;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.RpcError;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Reply;
 import io.faro.transport.rpc.RpcConnection;
@@ -12,7 +13,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,11 +29,14 @@ public final class ServerCalls {
   /** Above the 20 s in which a disk that is not hung completes an operation. */
   private static final Duration MIN_STALL_TIMEOUT = Duration.ofSeconds(25);
 
+  private static final Duration FULL_QUEUE_RETRY_DELAY = Duration.ofMillis(500);
+
   private final ClientContext context;
   private final Supplier<@Nullable RpcConnection> connectionSupplier;
   private final Supplier<String> problemSupplier;
   private int pendingCallCount;
   private long lastResponseNanos;
+  private long lastQueueProgressNanos;
   private long lastAnsweredRequestNanos;
 
   /** {@code problemSupplier} gives the error message of a call that has no connection. */
@@ -86,7 +89,7 @@ public final class ServerCalls {
   /**
    * Calls a method that the server may queue for as long as it shows progress, and returns the
    * action that cancels the call. Unless that runs first, one of the callbacks runs in a later task
-   * of the loop.
+   * of the loop. A request that finds the server's queue full is repeated while that advances.
    *
    * @param decoder runs on the I/O thread, and takes ownership of the reply's payload
    * @param discard gets a decoded reply of a cancelled call
@@ -98,28 +101,10 @@ public final class ServerCalls {
       Consumer<T> discard,
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
-    Duration stallTimeout =
-        Collections.max(List.of(context.settings().requestTimeout(), MIN_STALL_TIMEOUT));
-    long requestNanos = context.getNanos();
-    RpcConnection connection = connectionSupplier.get();
-    CompletableFuture<Reply<R>> reply =
-        connection == null
-            ? startCall(method, request, Unpooled.EMPTY_BUFFER, stallTimeout)
-            : connection.callQueued(method, request, stallTimeout);
-    AtomicBoolean cancelled = new AtomicBoolean();
-    runOnReply(
-        requestNanos,
-        reply.thenApply(decoder),
-        result -> (cancelled.get() ? discard : onSuccess).accept(result),
-        failure -> {
-          if (!cancelled.get()) {
-            onFailure.accept(failure);
-          }
-        });
-    return () -> {
-      cancelled.set(true);
-      reply.cancel(false);
-    };
+    QueuedCall<Q, R, T> call =
+        new QueuedCall<>(method, request, decoder, discard, onSuccess, onFailure);
+    call.send();
+    return call::cancel;
   }
 
   /** The decoder of a reply that has no payload. */
@@ -147,6 +132,11 @@ public final class ServerCalls {
 
   long getLastResponseNanos() {
     return lastResponseNanos;
+  }
+
+  /** Returns when the refusal of a full queue last showed that it advances. */
+  long getLastQueueProgressNanos() {
+    return lastQueueProgressNanos;
   }
 
   long getLastAnsweredRequestNanos() {
@@ -182,5 +172,81 @@ public final class ServerCalls {
             onFailure.accept(RpcException.from(failure));
           }
         });
+  }
+
+  private final class QueuedCall<Q extends MessageLite, R extends MessageLite, T> {
+    private final Method<Q, R> method;
+    private final Q request;
+    private final Function<Reply<R>, T> decoder;
+    private final Consumer<T> discard;
+    private final Consumer<T> onSuccess;
+    private final Consumer<RpcException> onFailure;
+    private final Duration stallTimeout =
+        Collections.max(List.of(context.settings().requestTimeout(), MIN_STALL_TIMEOUT));
+    private final long startNanos = context.getNanos();
+    private long progressNanos = startNanos;
+    private long queueProgress = -1;
+    private @Nullable CompletableFuture<Reply<R>> reply;
+    private boolean cancelled;
+
+    QueuedCall(
+        Method<Q, R> method,
+        Q request,
+        Function<Reply<R>, T> decoder,
+        Consumer<T> discard,
+        Consumer<T> onSuccess,
+        Consumer<RpcException> onFailure) {
+      this.method = method;
+      this.request = request;
+      this.decoder = decoder;
+      this.discard = discard;
+      this.onSuccess = onSuccess;
+      this.onFailure = onFailure;
+    }
+
+    void send() {
+      if (cancelled) {
+        return;
+      }
+      long requestNanos = context.getNanos();
+      RpcConnection connection = connectionSupplier.get();
+      reply =
+          connection == null
+              ? startCall(method, request, Unpooled.EMPTY_BUFFER, stallTimeout)
+              : connection.callQueued(method, request, stallTimeout);
+      runOnReply(
+          requestNanos,
+          reply.thenApply(decoder),
+          result -> (cancelled ? discard : onSuccess).accept(result),
+          this::handleFailure);
+    }
+
+    void cancel() {
+      cancelled = true;
+      if (reply != null) {
+        reply.cancel(false);
+      }
+    }
+
+    private void handleFailure(RpcException failure) {
+      if (cancelled) {
+        return;
+      }
+      RpcError error = failure.getError();
+      if (error.hasQueueProgress()) {
+        if (queueProgress >= 0 && queueProgress != error.getQueueProgress()) {
+          progressNanos = context.getNanos();
+          lastQueueProgressNanos = progressNanos;
+        }
+        queueProgress = error.getQueueProgress();
+      }
+      if (error.hasQueueProgress()
+          && !context.hasElapsed(progressNanos, stallTimeout)
+          && !context.hasElapsed(startNanos, MAX_QUEUE_TIME)) {
+        context.loop().schedule(FULL_QUEUE_RETRY_DELAY, this::send);
+      } else {
+        onFailure.accept(failure);
+      }
+    }
   }
 }
