@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
+import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.LocateResponse;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
@@ -14,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which answers prove that a block is missing, and which attempts are then named. */
 class LossProofTest extends ClientTestBase {
@@ -63,6 +66,57 @@ class LossProofTest extends ClientTestBase {
     getServer(1).isOmittedFromFetch = block -> false;
 
     assertComplete(read, Duration.ofSeconds(5));
+  }
+
+  /** The age is negative after a restart without a coordinator, and grows while it is cut off. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 60_000})
+  void reportsNoLossFromAMapThatNoLeaderHasConfirmed(long ageMillis) {
+    startCluster(3);
+    commitAttempt(0, 100);
+    ClusterMapResponse outdated =
+        ClusterMapResponse.newBuilder().setConfirmationAgeMillis(ageMillis).build();
+    servers.forEach(server -> server.outdatedMapResponse = outdated);
+    servers.add(new ScriptedServer(this, 4));
+    publishClusterMap();
+    getServer(4).blocks.addAll(getServer(1).blocks);
+    servers.subList(0, 3).forEach(server -> server.blocks.clear());
+    RecordedRead read = startRead(newOtherClient());
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    servers.forEach(server -> server.outdatedMapResponse = null);
+
+    assertComplete(read, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void reportsALossOnceALeaderHasConfirmedTheMap() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.blocks.clear());
+    servers.forEach(
+        server ->
+            server.outdatedMapResponse =
+                ClusterMapResponse.newBuilder().setConfirmationAgeMillis(900).build());
+
+    awaitFailure(startRead(client).result, Duration.ofSeconds(2), DataLossException.class);
+  }
+
+  @Test
+  void reportsDeletedAttemptsAsNoLoss() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    commitAttempt(1, 100);
+    for (ScriptedServer server : servers) {
+      server.blocks.removeIf(block -> BlockFormat.getAttemptId(block, 0) == 0);
+      server.locateRewriter = response -> response.toBuilder().setDeletedBelowAttemptId(1).build();
+    }
+
+    assertThat(awaitFailure(startRead(client).result, SECOND, FaroException.class))
+        .isNotInstanceOf(MissingDataException.class)
+        .hasMessageContaining("attempt 0 was deleted");
+    commits.remove(0);
+    assertComplete(startRead(client), SECOND);
   }
 
   @Test

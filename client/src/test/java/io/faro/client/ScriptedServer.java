@@ -78,6 +78,9 @@ final class ScriptedServer {
   /** If set, every read is refused because the queue is full. */
   LongSupplier fullQueueProgress;
 
+  /** If set, it replaces the current cluster map in every answer. */
+  ClusterMapResponse outdatedMapResponse;
+
   long queuedDiskBytes;
   int probeCount;
   int locateCount;
@@ -142,9 +145,12 @@ final class ScriptedServer {
                 Methods.GET_CLUSTER_MAP,
                 call ->
                     call.respond(
-                        ClusterMapResponse.newBuilder()
-                            .setMemberList(ProtoConversions.encodeClusterMap(cluster.clusterMap))
-                            .build()))
+                        outdatedMapResponse != null
+                            ? outdatedMapResponse
+                            : ClusterMapResponse.newBuilder()
+                                .setMemberList(
+                                    ProtoConversions.encodeClusterMap(cluster.clusterMap))
+                                .build()))
             .handle(
                 Methods.REPORT_CORRUPTION,
                 call -> {

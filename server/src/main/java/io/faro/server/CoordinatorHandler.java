@@ -126,6 +126,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
 
   @Override
   public HeartbeatRequest newHeartbeat(boolean withInventory) {
+    state.handlers.recordHeartbeatStart();
     RepairService.Progress progress = state.getRepairProgress();
     // Read before the loss count, which rises when hidden blocks return.
     if (isDecommissioning() && state.store.mayHideBlocks()) {
@@ -169,6 +170,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
       mapReceived = true;
       state.setClusterMap(map);
     }
+    state.handlers.confirmClusterMap();
     membership.recordHeartbeat(state.getClusterMap());
     state.setSilentServerIds(response.getSilentServerIdsList());
     state.handlers.setCoordinatorAddresses(response.getCoordinatorAddressesList());

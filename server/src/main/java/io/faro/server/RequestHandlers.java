@@ -28,7 +28,9 @@ import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcService;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** The request handlers of one server, and the state that they share. Thread-safe. */
 final class RequestHandlers {
@@ -41,10 +43,13 @@ final class RequestHandlers {
   final ReadService reads;
   final RpcService service;
 
+  private final Platform platform;
   private final BlockStore store;
   private final long incarnation;
   private volatile List<String> coordinatorAddresses = List.of();
   private volatile EncodedMap encodedMap = new EncodedMap(0, ByteString.EMPTY);
+  private volatile OptionalLong confirmationNanos = OptionalLong.empty();
+  private long heartbeatStartNanos;
 
   RequestHandlers(
       Platform platform,
@@ -55,6 +60,7 @@ final class RequestHandlers {
       Forwarder forwarder,
       CacheHandoff cacheHandoff,
       Counters counters) {
+    this.platform = platform;
     this.store = store;
     this.incarnation = incarnation;
     this.applications = new ApplicationTable(store);
@@ -98,15 +104,34 @@ final class RequestHandlers {
     encodedMap = new EncodedMap(map.getVersion(), ProtoConversions.encodeClusterMap(map));
   }
 
+  /** Call it before each heartbeat, on the control loop. Only one is in progress at a time. */
+  void recordHeartbeatStart() {
+    heartbeatStartNanos = platform.getNanoTime();
+  }
+
+  /** Records that the leader has answered the heartbeat, and that its map is the current one. */
+  void confirmClusterMap() {
+    confirmationNanos = OptionalLong.of(heartbeatStartNanos);
+  }
+
   /** Sets the addresses that a driver gets when none of its coordinators answers. */
   void setCoordinatorAddresses(List<String> addresses) {
     coordinatorAddresses = addresses;
   }
 
   private void getClusterMap(Call<ClusterMapRequest, ClusterMapResponse> call) {
+    // A confirmation follows the map that it confirms, so it is read first.
+    OptionalLong confirmation = confirmationNanos;
     EncodedMap current = encodedMap;
     ClusterMapResponse.Builder response =
-        ClusterMapResponse.newBuilder().addAllCoordinatorAddresses(coordinatorAddresses);
+        ClusterMapResponse.newBuilder()
+            .addAllCoordinatorAddresses(coordinatorAddresses)
+            .setConfirmationAgeMillis(
+                confirmation.isEmpty()
+                    ? -1
+                    : 1
+                        + TimeUnit.NANOSECONDS.toMillis(
+                            platform.getNanoTime() - confirmation.getAsLong()));
     if (current.version > call.getRequest().getKnownVersion()) {
       response.setMemberList(current.memberList);
     }

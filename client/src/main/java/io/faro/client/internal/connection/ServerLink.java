@@ -190,7 +190,11 @@ public final class ServerLink {
 
   /** Returns when the server last showed that queued reads advance. */
   public long getLastProgressNanos() {
-    return connection == null ? 0 : context.getNanos() - connection.getNanosSinceProgress();
+    return connection == null
+        ? 0
+        : Math.max(
+            calls.getLastQueueProgressNanos(),
+            context.getNanos() - connection.getNanosSinceProgress());
   }
 
   public long getLastResponseNanos() {

@@ -8,6 +8,7 @@ import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.proto.ClusterMapRequest;
+import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.WaitReport;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.RpcClient;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -51,6 +53,7 @@ public final class ServerTable {
   private @Nullable CoordinatorMapSource coordinatorMapSource;
   private boolean closed;
   private long lastRefreshNanos;
+  private long mapConfirmationNanos;
   private long lastFailureNanos;
   private long lastTimeoutNanos;
 
@@ -140,6 +143,11 @@ public final class ServerTable {
         };
     links.forEach(link -> requestClusterMap(link, countDown));
     context.loop().execute(countDown);
+  }
+
+  /** Returns whether the map lists every server that was a member at {@code nanos} and still is. */
+  public boolean isMapConfirmedSince(long nanos) {
+    return mapConfirmationNanos >= nanos;
   }
 
   public CandidateList getCandidates(GroupPlacement placement) {
@@ -284,17 +292,29 @@ public final class ServerTable {
     }
   }
 
+  /** A server before version 0.2.1 reports no age, and its map counts as current. */
   private void requestClusterMap(ServerLink link, Runnable onDone) {
+    record MapAnswer(ClusterMap clusterMap, long ageMillis) {}
+    long requestNanos = context.getNanos();
     link.getCalls()
         .call(
             Methods.GET_CLUSTER_MAP,
             ClusterMapRequest.newBuilder().setKnownVersion(clusterMap.getVersion()).build(),
             Unpooled.EMPTY_BUFFER,
-            reply ->
-                ProtoConversions.decodeClusterMap(
-                    ServerCalls.discardPayload(reply).getMemberList()),
-            newMap -> {
-              updateClusterMap(newMap);
+            reply -> {
+              ClusterMapResponse response = ServerCalls.discardPayload(reply);
+              return new MapAnswer(
+                  ProtoConversions.decodeClusterMap(response.getMemberList()),
+                  response.getConfirmationAgeMillis());
+            },
+            answer -> {
+              updateClusterMap(answer.clusterMap);
+              if (answer.ageMillis >= 0) {
+                mapConfirmationNanos =
+                    Math.max(
+                        mapConfirmationNanos,
+                        requestNanos - TimeUnit.MILLISECONDS.toNanos(answer.ageMillis));
+              }
               onDone.run();
             },
             failure -> onDone.run());

@@ -17,6 +17,7 @@ import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * candidates to which repair copies, and adds another every ten seconds. Once all hinted ones have
  * answered, it doubles the depth up to the whole cluster. Loss takes two passes, each with a new
  * answer from every member, because repair can copy a block to a server that has already answered.
- * In the second one, no server may be down or fail. A change of membership starts over.
+ * In the second one, no server may be down or fail. A leader must have confirmed the members since
+ * the read began. A change of membership starts over.
  */
 final class BlockLocator implements LocateCall.Listener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
@@ -70,6 +72,7 @@ final class BlockLocator implements LocateCall.Listener {
   private final Runnable serverObserver = this::advanceSearch;
   private final SearchHistory history;
   private final boolean replicated;
+  private final long creationNanos;
 
   /** The servers from which the read may still fetch located blocks. */
   private final Set<ServerLink> sourceLinks = new LinkedHashSet<>();
@@ -91,6 +94,7 @@ final class BlockLocator implements LocateCall.Listener {
   private boolean passInterrupted;
 
   private boolean endingPass;
+  private boolean awaitsMapConfirmation;
   private boolean delayed;
   private boolean closed;
 
@@ -112,6 +116,7 @@ final class BlockLocator implements LocateCall.Listener {
     this.history = new SearchHistory(context);
     this.replicated = handle.getDurability() == Durability.REPLICATED;
     this.passClusterMap = servers.getClusterMap();
+    this.creationNanos = context.getNanos();
   }
 
   /** Starts a pass. It is needed whenever blocks become missing, which earlier answers omit. */
@@ -221,6 +226,13 @@ final class BlockLocator implements LocateCall.Listener {
       markOvertakenServers(call);
     } else if (finished) {
       history.recordResponse(call);
+      OptionalLong deletedId = call.findDeletedAttempt();
+      if (deletedId.isPresent()) {
+        listener.onFailed(
+            new FaroException(
+                "cannot read " + handle + ": attempt " + deletedId.getAsLong() + " was deleted"));
+        return;
+      }
       if (call.incomplete && !call.uncached && !table.isComplete()) {
         recordUnavailableDisk(call);
       }
@@ -300,7 +312,11 @@ final class BlockLocator implements LocateCall.Listener {
     }
     boolean mapComplete =
         servers.getClusterMap().listsEveryHolderSince(handle.getClusterMapVersion());
-    if (round.unavailableServer == null && !hasCorruptBlock && mapComplete) {
+    awaitsMapConfirmation &= !servers.isMapConfirmedSince(creationNanos);
+    if (round.unavailableServer == null
+        && !hasCorruptBlock
+        && mapComplete
+        && !awaitsMapConfirmation) {
       endPass();
       return true;
     }
@@ -309,7 +325,9 @@ final class BlockLocator implements LocateCall.Listener {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + refusal));
       return true;
     }
-    if (round.unavailableServer == null) {
+    if (round.unavailableServer == null && awaitsMapConfirmation) {
+      lastProblem = "no server has heard from a coordinator, so their cluster map may lack servers";
+    } else if (round.unavailableServer == null) {
       lastProblem =
           mapComplete
               ? "every copy of a block arrives with an invalid checksum"
@@ -429,6 +447,9 @@ final class BlockLocator implements LocateCall.Listener {
           if (!listServerIds(passClusterMap).equals(listServerIds(servers.getClusterMap()))) {
             failedPassCount = 0;
             startPass();
+          } else if (!servers.isMapConfirmedSince(creationNanos)) {
+            awaitsMapConfirmation = true;
+            passInterrupted = true;
           } else if (++failedPassCount >= PASSES_BEFORE_LOSS && !passInterrupted) {
             listener.onLost();
           } else {

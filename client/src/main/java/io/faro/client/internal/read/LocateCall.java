@@ -17,6 +17,7 @@ import io.faro.transport.rpc.Reply;
 import io.faro.transport.rpc.RpcException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * One query of a search at one server, through all its pages. A query for many streams is split
@@ -62,6 +63,7 @@ final class LocateCall {
   private Runnable[] cancelActions = {};
   private int[] streams = {};
   private int requestedStreamCount;
+  private long deletedBelowAttemptId;
   private boolean failOnStall;
   private int pendingRequestCount;
   private int reservedInlineBytes;
@@ -118,6 +120,15 @@ final class LocateCall {
     }
   }
 
+  /** Returns an attempt that the search lacks because the driver has deleted it. */
+  OptionalLong findDeletedAttempt() {
+    return Arrays.stream(streams, 0, deletedBelowAttemptId > 0 ? streams.length : 0)
+        .filter(stream -> !table.isComplete(stream))
+        .mapToLong(table.getRequest()::getAttemptId)
+        .filter(attemptId -> attemptId < deletedBelowAttemptId)
+        .findFirst();
+  }
+
   void cancel() {
     Arrays.stream(cancelActions).forEach(Runnable::run);
     reserveInlineBytes(0);
@@ -161,6 +172,8 @@ final class LocateCall {
     reserveInlineBytes(0);
     incomplete |= page.response.getIncomplete();
     uncached |= page.response.getUncached();
+    deletedBelowAttemptId =
+        Math.max(deletedBelowAttemptId, page.response.getDeletedBelowAttemptId());
     queuedDiskBytes = page.response.getQueuedDiskBytes();
     if (page.blocks.corrupt && request.getMaxInlineBytes() > 0) {
       // Only the index tells which blocks are corrupt.
