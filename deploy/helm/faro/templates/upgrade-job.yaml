@@ -55,14 +55,16 @@ data:
     {{- if .Values.tlsSecretName }}
     tls.trust-file=/etc/faro/tls/ca.crt
     {{- end }}
+{{- range $phase := list "pre" "post" }}
+{{- with $ }}
 ---
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $name }}
+  name: {{ $name }}{{ if eq $phase "pre" }}-check{{ end }}
   labels: {{- $labels | nindent 4 }}
   annotations:
-    helm.sh/hook: post-upgrade,post-rollback
+    helm.sh/hook: {{ $phase }}-upgrade,{{ $phase }}-rollback
     helm.sh/hook-delete-policy: before-hook-creation
 spec:
   # A failed wave stops the upgrade, so that a bad version reaches no further server.
@@ -75,12 +77,19 @@ spec:
       containers:
         - name: upgrade
           {{- include "faro.container" . | nindent 10 }}
+          {{- if eq $phase "pre" }}
+          # The ConfigMap is still that of the previous revision, which may lack this script.
+          command: [bash, -c, {{ .Files.Get "files/check-replicas" | toJson }}]
+          {{- else }}
           command: [/etc/faro/upgrade/upgrade-pods]
+          {{- end }}
           env:
             - name: FARO_ADMIN_CONFIG
               value: /etc/faro/upgrade/admin.properties
             - name: RELEASE
               value: {{ .Release.Name | quote }}
+            - name: SERVER_COUNT
+              value: {{ .Values.server.replicas | quote }}
             - name: WAVE_SIZE
               value: {{ .Values.upgrade.waveSize | quote }}
             - name: LOCK_TIME_TO_LIVE
@@ -95,3 +104,5 @@ spec:
           configMap:
             name: {{ $name }}
             defaultMode: 0555
+{{- end }}
+{{- end }}

@@ -4,7 +4,9 @@ import static io.faro.cli.support.Waits.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.cli.support.KubernetesControlPlane;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -105,6 +107,23 @@ class HelmChartIT {
     kubernetes.runCommand("RELEASE=pending " + CHART.resolve("files/upgrade-pods")).assertSuccess();
 
     assertThat(runChecked(listIds)).doesNotContain(oldIds);
+  }
+
+  @Test
+  void refusesFewerServersWhileOneOfTheOthersIsAMember(@TempDir Path directory) throws Exception {
+    runChecked("helm install fewer " + CHART + " --no-hooks --set image=faro");
+    assertThat(runChecked("helm get hooks fewer"))
+        .containsSubsequence("fewer-upgrade-check", "pre-upgrade,pre-rollback", "would stop");
+    Path faro =
+        Files.writeString(
+            directory.resolve("faro"), "#!/bin/sh\necho 'fewer-server-4  5  address  serving'\n");
+    Files.setPosixFilePermissions(faro, PosixFilePermissions.fromString("rwx------"));
+    String check =
+        "PATH=%s:%s RELEASE=fewer SERVER_COUNT=%%d %s"
+            .formatted(directory, System.getenv("PATH"), CHART.resolve("files/check-replicas"));
+
+    kubernetes.runCommand(check.formatted(4)).assertFailure(1, "would stop fewer-server-4");
+    runChecked(check.formatted(5));
   }
 
   @Test

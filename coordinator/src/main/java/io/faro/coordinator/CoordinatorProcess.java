@@ -23,6 +23,7 @@ import io.faro.transport.auth.ReloadingValue;
 import io.faro.transport.auth.Role;
 import io.faro.transport.http.HttpEndpoint;
 import io.faro.transport.http.HttpRoute;
+import io.faro.transport.net.CertificateCheck;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
@@ -99,10 +100,9 @@ public final class CoordinatorProcess {
 
   /** Throws {@link ConfigurationException} if a start with {@code configuration} would. */
   public static void checkConfiguration(Configuration configuration) {
-    getAdvertisedAddress(configuration);
     configuration.get(CoordinatorOptions.DATA_DIR);
     KeyRing.load(configuration.get(CoordinatorOptions.CLUSTER_KEY_FILE));
-    Tls.forNode(configuration);
+    CertificateCheck.checkCertificate(configuration, getAdvertisedAddress(configuration));
   }
 
   public static NettyNetwork openNetwork(Configuration configuration) {

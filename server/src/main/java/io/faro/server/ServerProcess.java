@@ -13,11 +13,13 @@ import io.faro.transport.VersionCheckHandler;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.ReloadingValue;
 import io.faro.transport.http.HttpEndpoint;
+import io.faro.transport.net.CertificateCheck;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -40,11 +42,15 @@ public final class ServerProcess {
     this.lifecycle = lifecycle;
   }
 
-  /** Throws {@link ConfigurationException} if a start with {@code configuration} would. */
+  /**
+   * Throws {@link ConfigurationException} if a server with {@code configuration} could not serve.
+   */
   public static void checkConfiguration(Configuration configuration) {
-    ServerOptions.toSettings(configuration);
+    ServerSettings settings = ServerOptions.toSettings(configuration);
     KeyRing.load(configuration.get(ServerOptions.CLUSTER_KEY_FILE));
-    Tls.forNode(configuration);
+    CertificateCheck.checkCertificate(
+        configuration,
+        Objects.requireNonNullElse(settings.advertisedAddress(), settings.listenAddress()));
   }
 
   public static FileAccess openFiles(Configuration configuration) {

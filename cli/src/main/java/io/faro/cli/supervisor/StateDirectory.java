@@ -49,7 +49,7 @@ public record StateDirectory(Path path) {
   }
 
   public void write(VersionFile file, String version) throws IOException {
-    LocalFiles.writeAtomically(resolveFile(file), (version + "\n").getBytes(UTF_8));
+    LocalFiles.writeDurably(resolveFile(file), (version + "\n").getBytes(UTF_8));
   }
 
   public void delete(VersionFile file) throws IOException {
