@@ -10,7 +10,7 @@ sent neither a snapshot nor, lacking the previous entry, an append. Its appender
 Separately, a follower that is behind the leader and has not advanced for 5 s is not ready, and shows as `catching up`. That also exposes the bug under a leader of 0.2.0.
 
 **Mixed versions.** A script ran a group through these steps with real 0.2.0 coordinators, and again with 0.1.0: each version led the other, each joined the other from a snapshot,
-an old follower returned after a purge, and the new members were rolled back after a stop and after a crash. The group converged after each step.
+an old follower returned after 5,300 entries, and the new members were rolled back after a stop and after a crash. The group converged after each step.
 
 **Test.** `IsolatedLeaderTest.formerLeaderCatchesUpAfterTheLogWasPurged`.
 

@@ -28,6 +28,11 @@ final class ApplicationActivity {
   private long endEpochMillis;
   private long renewedMillis;
   private long storedBytes;
+  private long writtenBytes;
+
+  /** Written bytes that their server has lost, and that repair may have replaced. */
+  private long displacedBytes;
+
   private long peakStoredBytes;
 
   ApplicationActivity(ApplicationRecord record, long nowMillis) {
@@ -69,7 +74,6 @@ final class ApplicationActivity {
   void end(ApplicationState endState, long epochMillis) {
     state = endState;
     endEpochMillis = epochMillis;
-    storedBytes = 0;
   }
 
   void renewLease(long nowMillis) {
@@ -80,15 +84,19 @@ final class ApplicationActivity {
     return renewedMillis;
   }
 
+  /** Returns what the servers store, without the copies that repair has added to those written. */
   long getStoredBytes() {
-    return storedBytes;
+    return isRunning() ? Math.min(storedBytes, writtenBytes + displacedBytes) : 0;
   }
 
-  void addStoredBytes(long byteCount) {
-    if (isRunning()) {
-      storedBytes += byteCount;
-      peakStoredBytes = Math.max(peakStoredBytes, storedBytes);
-    }
+  void addBytes(long storedByteCount, long writtenByteCount) {
+    storedBytes += storedByteCount;
+    writtenBytes += writtenByteCount;
+    peakStoredBytes = Math.max(peakStoredBytes, getStoredBytes());
+  }
+
+  void addDisplacedBytes(long byteCount) {
+    displacedBytes = Math.max(0, displacedBytes + byteCount);
   }
 
   void addWaitTimes(WaitTimes added, long nowMillis) {
@@ -123,7 +131,7 @@ final class ApplicationActivity {
         .setState(state)
         .setStartEpochMillis(record.getStartEpochMillis())
         .setEndEpochMillis(endEpochMillis)
-        .setStoredBytes(storedBytes)
+        .setStoredBytes(getStoredBytes())
         .setPeakStoredBytes(peakStoredBytes)
         .setWaitTimes(getWaitTimes().toBuilder().clearMillisByShuffleId().clearMillisByServerId());
   }

@@ -157,8 +157,8 @@ public final class Applications {
 
   /** Replaces the usage of one server, and adds what it must delete or refuse to the response. */
   public void recordInventory(
-      int serverId, Inventory inventory, HeartbeatResponse.Builder response) {
-    getUsage(serverId).update(inventory, this::findOrAdopt);
+      int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
+    getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
     response.addAllDeletions(deletions.findMissed(serverId, inventory));
     long nowMillis = clock.getMillis();
     for (ApplicationUsage usage : inventory.getApplicationsList()) {

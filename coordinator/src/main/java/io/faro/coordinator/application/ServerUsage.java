@@ -6,60 +6,102 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What one server adds to the stored bytes of the applications. Blocks that were copied away from a
- * dead or decommissioning server count only at their new location, also after the server returns.
- */
+/** What one server adds to the stored and the written bytes of the applications. */
 final class ServerUsage {
-  private List<ApplicationActivity> applications = List.of();
-  private long[] countedBytes = {};
+  /**
+   * One application's part of the last report.
+   *
+   * @param writtenBytes the part of {@code storedBytes} that clients wrote, and repair did not
+   * @param earlierCopiedBytes what repair wrote before the server's restart
+   * @param deletionHash changes with each deletion that the server applies
+   */
+  private record Share(
+      ApplicationActivity application,
+      long storedBytes,
+      long writtenBytes,
+      long earlierCopiedBytes,
+      int deletionHash) {}
 
-  /** Copies beyond the replication factor. Deletions lower them to the reported bytes. */
-  private Map<Long, Long> surplusBytesByApplicationId = Map.of();
+  private List<Share> shares = List.of();
+
+  /** Of the last report; 0 before the first. */
+  private long incarnation;
 
   private boolean replaced;
 
-  /** Stops counting what the server stores now, because other servers copy it. */
+  /** Stops counting what the server stores now. It still counts as written, for its new copies. */
   void markReplaced() {
-    subtractCountedBytes();
-    replaced = true;
+    if (!replaced) {
+      replaced = true;
+      shares.forEach(share -> share.application.addBytes(-share.storedBytes, 0));
+    }
   }
 
   /** Replaces the usage. {@code findRunning} returns null for an application that has ended. */
-  void update(Inventory inventory, LongFunction<@Nullable ApplicationActivity> findRunning) {
-    subtractCountedBytes();
-    Map<Long, Long> surplus = new HashMap<>();
-    applications = new ArrayList<>(inventory.getApplicationsCount());
-    countedBytes = new long[inventory.getApplicationsCount()];
+  void update(
+      long reportingIncarnation,
+      Inventory inventory,
+      LongFunction<@Nullable ApplicationActivity> findRunning) {
+    boolean wasReplaced = replaced;
+    markReplaced();
+    Map<Long, Share> previousById = new HashMap<>();
+    for (Share share : shares) {
+      share.application.addBytes(0, -share.writtenBytes);
+      previousById.put(share.application.getId(), share);
+    }
+    shares = new ArrayList<>(inventory.getApplicationsCount());
     for (ApplicationUsage usage : inventory.getApplicationsList()) {
       ApplicationActivity application = findRunning.apply(usage.getApplicationId());
       if (application == null) {
         continue;
       }
-      long surplusBytes =
-          replaced
-              ? usage.getStoredBytes()
-              : Math.min(
-                  usage.getStoredBytes(),
-                  surplusBytesByApplicationId.getOrDefault(application.getId(), 0L));
-      if (surplusBytes > 0) {
-        surplus.put(application.getId(), surplusBytes);
+      Share previous = previousById.remove(application.getId());
+      Share share = createShare(application, usage, previous, reportingIncarnation != incarnation);
+      if (incarnation == 0) {
+        // A new leader takes the copies for those of absent servers, until one of them returns.
+        application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : usage.getCopiedBytes());
+      } else if (previous != null && previous.deletionHash == share.deletionHash) {
+        application.addDisplacedBytes(Math.max(0, previous.writtenBytes - share.writtenBytes));
       }
-      countedBytes[applications.size()] = usage.getStoredBytes() - surplusBytes;
-      application.addStoredBytes(usage.getStoredBytes() - surplusBytes);
-      applications.add(application);
+      application.addBytes(share.storedBytes, share.writtenBytes);
+      shares.add(share);
     }
-    surplusBytesByApplicationId = surplus;
+    // A deleted shuffle stays in the report, so these bytes were lost.
+    previousById.values().forEach(lost -> lost.application.addDisplacedBytes(lost.writtenBytes));
+    incarnation = reportingIncarnation;
     replaced = false;
   }
 
-  private void subtractCountedBytes() {
-    for (int index = 0; index < applications.size(); index++) {
-      applications.get(index).addStoredBytes(-countedBytes[index]);
+  private static Share createShare(
+      ApplicationActivity application,
+      ApplicationUsage usage,
+      @Nullable Share previous,
+      boolean restarted) {
+    long uncopiedBytes = usage.getStoredBytes() - usage.getCopiedBytes();
+    long earlierCopiedBytes = 0;
+    if (previous != null) {
+      earlierCopiedBytes =
+          Math.min(
+              uncopiedBytes,
+              restarted
+                  ? previous.storedBytes - previous.writtenBytes
+                  : previous.earlierCopiedBytes);
     }
-    applications = List.of();
+    int deletionHash =
+        usage.getShufflesList().stream()
+            .filter(shuffle -> shuffle.getDeletedBelowAttemptId() > 0)
+            .mapToInt(
+                shuffle -> Objects.hash(shuffle.getShuffleId(), shuffle.getDeletedBelowAttemptId()))
+            .sum();
+    return new Share(
+        application,
+        usage.getStoredBytes(),
+        uncopiedBytes - earlierCopiedBytes,
+        earlierCopiedBytes,
+        deletionHash);
   }
 }

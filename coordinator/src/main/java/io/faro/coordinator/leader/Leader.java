@@ -144,7 +144,8 @@ final class Leader {
     server = membership.recordHeartbeat(server, request, channel);
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
     if (request.hasInventory()) {
-      applications.recordInventory(request.getServerId(), request.getInventory(), response);
+      applications.recordInventory(
+          request.getServerId(), request.getIncarnation(), request.getInventory(), response);
       activity.scheduleInventory(clock.getMillis() + membership.getInventoryIntervalMillis());
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);

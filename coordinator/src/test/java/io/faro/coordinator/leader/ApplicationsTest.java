@@ -198,7 +198,10 @@ class ApplicationsTest {
     cluster
         .servers
         .subList(0, 3)
-        .forEach(holder -> reportUsage(holder, newUsage(applicationId).setStoredBytes(600)));
+        .forEach(
+            holder ->
+                reportUsage(
+                    holder, newUsage(applicationId).setStoredBytes(600).setCopiedBytes(150)));
     assertLease(1_800, 2_000);
 
     cluster.failOver();
@@ -217,6 +220,58 @@ class ApplicationsTest {
         .extracting(
             QuotaExcess::getApplicationId, QuotaExcess::getStoredBytes, QuotaExcess::getQuotaBytes)
         .containsExactly(tuple(applicationId, 2_001L, 2_000L));
+  }
+
+  @Test
+  void serverThatReturnsFromTheDeadStillCounts() {
+    reportUsage(server, newUsage(applicationId).setStoredBytes(1_001));
+    server.silent = true;
+    cluster.runSeconds(15);
+    assertLease(0, 1_000);
+    server.silent = false;
+    cluster.runSeconds(3);
+
+    assertLease(1_001, 1_000);
+  }
+
+  @Test
+  void addedCopyDoesNotCountAlsoAfterItsServerHasRestarted() {
+    FakeServer otherServer = cluster.servers.get(1);
+    reportUsage(server, newUsage(applicationId).setStoredBytes(900));
+    reportUsage(otherServer, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
+    assertLease(900, 1_000);
+
+    otherServer.terminate();
+    reportUsage(otherServer, newUsage(applicationId).setStoredBytes(500));
+    otherServer.start();
+    cluster.runSeconds(3);
+    assertLease(950, 1_000);
+  }
+
+  @Test
+  void deletionMakesNoAddedCopyCount() {
+    reportUsage(server, newUsage(applicationId).setStoredBytes(900));
+    reportUsage(
+        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
+    reportUsage(
+        server,
+        newUsage(applicationId)
+            .setStoredBytes(600)
+            .addShuffles(ShuffleUsage.newBuilder().setDeletedBelowAttemptId(1)));
+
+    assertLease(600, 1_000);
+  }
+
+  @Test
+  void copyOfBlocksThatACrashLostCounts() {
+    reportUsage(server, newUsage(applicationId).setStoredBytes(900));
+    server.crash();
+    reportUsage(server);
+    server.start();
+    reportUsage(
+        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(900).setCopiedBytes(900));
+
+    assertLease(900, 1_000);
   }
 
   @Test

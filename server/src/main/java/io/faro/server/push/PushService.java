@@ -2,6 +2,7 @@ package io.faro.server.push;
 
 import io.faro.core.Durability;
 import io.faro.core.Limits;
+import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.Platform;
 import io.faro.server.cache.CacheOwnership;
@@ -349,6 +350,10 @@ public final class PushService {
             call.getRequest().getSync() && slice.placement().durability() == Durability.REPLICATED;
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
+        if (call.getRequest().getRepair() && !ApplicationTable.isFromApplication(call)) {
+          applications.addCopiedBytes(
+              new ShuffleKey(applicationId, slice.placement().shuffleId()), slice.byteCount());
+        }
         PushSlice header = call.getRequest().getSlices(index);
         long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, header);
         response.setMapVersion(Math.max(mapVersion, response.getMapVersion()));

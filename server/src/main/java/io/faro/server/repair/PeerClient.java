@@ -100,6 +100,7 @@ final class PeerClient implements AutoCloseable {
         PushRequest.newBuilder()
             .setApplicationId(group.applicationId())
             .setSync(sync)
+            .setRepair(true)
             .addSlices(
                 PushSlice.newBuilder()
                     .setPlacement(ProtoConversions.toProto(group.placement()))

@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Authorizes requests, reports each application's usage and applies its deletions. Thread-safe. */
 public final class ApplicationTable {
@@ -33,6 +34,7 @@ public final class ApplicationTable {
   private final BlockStore store;
   private final Set<Long> endedIds = new LinkedHashSet<>();
   private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
+  private final Map<ShuffleKey, Long> copiedBytesByShuffle = new ConcurrentHashMap<>();
   private volatile Map<Long, String> quotaErrorsById = Map.of();
 
   public ApplicationTable(BlockStore store) {
@@ -68,6 +70,13 @@ public final class ApplicationTable {
     }
   }
 
+  /**
+   * Records bytes that a repair has stored, which must not put their application over its quota.
+   */
+  public void addCopiedBytes(ShuffleKey shuffle, long byteCount) {
+    copiedBytesByShuffle.merge(shuffle, byteCount, Long::sum);
+  }
+
   /** Returns what the store holds, and the activity since the previous inventory. */
   public Inventory takeInventory() {
     Map<Long, ApplicationUsage.Builder> usageById = new TreeMap<>();
@@ -75,16 +84,27 @@ public final class ApplicationTable {
         .forEach(
             (id, times) ->
                 usageById.put(id, newUsage(id).setActive(true).setWaitTimes(times.toWaitTimes())));
+    // Read before the listing, which so includes them unless they were deleted.
+    Map<ShuffleKey, Long> deletedCopies = new HashMap<>(copiedBytesByShuffle);
     for (StoredShuffle stored : store.listShuffles()) {
+      long copiedBytes =
+          Math.min(stored.storedBytes(), deletedCopies.getOrDefault(stored.shuffle(), 0L));
+      deletedCopies.computeIfPresent(stored.shuffle(), (key, byteCount) -> byteCount - copiedBytes);
       ApplicationUsage.Builder usage =
           usageById.computeIfAbsent(stored.shuffle().applicationId(), ApplicationTable::newUsage);
       usage
           .setStoredBytes(usage.getStoredBytes() + stored.storedBytes())
+          .setCopiedBytes(usage.getCopiedBytes() + copiedBytes)
           .addShuffles(
               ShuffleUsage.newBuilder()
                   .setShuffleId(stored.shuffle().shuffleId())
                   .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
     }
+    deletedCopies.forEach(
+        (shuffle, deletedBytes) ->
+            copiedBytesByShuffle.computeIfPresent(
+                shuffle,
+                (key, byteCount) -> byteCount > deletedBytes ? byteCount - deletedBytes : null));
     Inventory.Builder inventory = Inventory.newBuilder();
     usageById.values().forEach(inventory::addApplications);
     return inventory.build();
