@@ -37,11 +37,16 @@ final class CopyCheck {
     this.shuffles = shuffles;
   }
 
-  /** Lists the blocks of {@code server}. The listing stands for it while it is stopped. */
+  /** Lists the readable blocks of {@code server}. The listing stands for it while it is stopped. */
   void listBlocks(SimulatedServer server) {
     Set<Block> blocks = new LinkedHashSet<>();
     for (Shuffle shuffle : shuffles) {
-      for (BlockIndex page : cluster.listBlocks(server, shuffle.key, shuffle.partitionCount)) {
+      for (BlockIndex listed : cluster.listBlocks(server, shuffle.key, shuffle.partitionCount)) {
+        // Other disks are intact during a check, and a fetch would change what their servers cache.
+        BlockIndex page =
+            server.getBadSector().isActive()
+                ? cluster.filterReadable(server, shuffle.key, listed)
+                : listed;
         for (int index = 0; index < page.size(); index++) {
           if (shuffle.attemptIds.contains(page.getAttemptId(index))) {
             blocks.add(

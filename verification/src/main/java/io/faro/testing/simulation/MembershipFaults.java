@@ -13,7 +13,7 @@ import java.util.List;
 /** The faults and operations that change the members of the cluster under running shuffles. */
 final class MembershipFaults {
   /** With the restart, it stays below the time that a read waits. */
-  private static final Duration MAX_CHECK_WAIT = Duration.ofSeconds(45);
+  static final Duration MAX_CHECK_WAIT = Duration.ofSeconds(45);
 
   private final SimulatedCluster cluster;
   private final RepairMonitor monitor;
@@ -49,10 +49,17 @@ final class MembershipFaults {
 
   /** Adds a server to its rack, and then decommissions and removes {@code server}. */
   void decommissionServer(SimulatedServer server) {
+    decommissionServer(server, () -> {});
+  }
+
+  /** As {@link #decommissionServer(SimulatedServer)}, with {@code fault} during the copy. */
+  void decommissionServer(SimulatedServer server, Runnable fault) {
     cluster.addServer(server.getRack());
     cluster.waitUntilHealthy();
     DecommissionServerRequest request =
         DecommissionServerRequest.newBuilder().setServer(server.getName()).build();
+    cluster.call(AdminMethods.DECOMMISSION_SERVER, request);
+    fault.run();
     cluster.pollUntilClear(
         () ->
             cluster.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned()

@@ -4,6 +4,7 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Polls the status as an operator does, and runs a {@link CopyCheck} when repair has finished. */
@@ -43,24 +44,34 @@ final class RepairMonitor {
         });
   }
 
+  /** Runs {@code check} if the status says within {@code timeout} that repair has finished. */
+  void checkIfRepaired(CopyCheck check, Duration timeout) {
+    checkWhen(check, timeout, cluster::isHealthy);
+  }
+
   /**
    * Runs {@code check} if the status says within {@code timeout} that repair has finished although
    * {@code downServer} is down, and shown as {@code downStatus}.
    */
   void checkWhileDown(
       CopyCheck check, SimulatedServer downServer, MemberStatus downStatus, Duration timeout) {
+    checkWhen(
+        check,
+        timeout,
+        status ->
+            status.getName().equals(downServer.getName())
+                ? status.getStatus() == downStatus
+                    && (downStatus == MemberStatus.MEMBER_STATUS_DEAD
+                        || status.getUnderReplicatedBytes() == 0)
+                : cluster.isHealthy(status));
+  }
+
+  private void checkWhen(CopyCheck check, Duration timeout, Predicate<ServerStatus> isSettled) {
     long deadlineNanos = cluster.scheduler.getNanoTime() + timeout.toNanos();
     while (cluster.scheduler.getNanoTime() < deadlineNanos) {
       cluster.scheduler.runFor(REPORT_DELAY);
       List<ServerStatus> statuses = cluster.listServerStatuses();
-      if (statuses.stream()
-          .allMatch(
-              status ->
-                  status.getName().equals(downServer.getName())
-                      ? status.getStatus() == downStatus
-                          && (downStatus == MemberStatus.MEMBER_STATUS_DEAD
-                              || status.getUnderReplicatedBytes() == 0)
-                      : cluster.isHealthy(status))) {
+      if (statuses.stream().allMatch(isSettled)) {
         checkedBlockCount += check.verify(statuses);
         return;
       }

@@ -19,16 +19,21 @@ import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
+import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcConnection;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -145,6 +150,18 @@ final class SimulatedCluster {
     return network.partition(outbound.or((source, target) -> outbound.test(target, source)));
   }
 
+  void acquireLock(SimulatedServer server) {
+    AcquireLockRequest acquisition =
+        AcquireLockRequest.newBuilder().addServers(server.getName()).build();
+    pollUntilClear(() -> call(AdminMethods.ACQUIRE_LOCK, acquisition).getWaitingReason());
+  }
+
+  void releaseLock(SimulatedServer server) {
+    ReleaseLockRequest release =
+        ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
+    pollUntilClear(() -> call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
+  }
+
   void removeServer(SimulatedServer server) {
     call(
         AdminMethods.REMOVE_SERVER,
@@ -194,9 +211,7 @@ final class SimulatedCluster {
             .addPartitionRanges(0)
             .addPartitionRanges(partitionCount)
             .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()));
-    RpcConnection connection =
-        await(
-            "a connection", serverClient.connect(server.getAddress(), Notification.Listener.NONE));
+    RpcConnection connection = connectToServer(server);
     List<BlockIndex> pages = new ArrayList<>();
     do {
       LocateResponse response =
@@ -206,6 +221,38 @@ final class SimulatedCluster {
     } while (request.getCursor() != 0);
     connection.close();
     return pages;
+  }
+
+  /** Returns those of {@code entries} whose blocks {@code server} returns. */
+  BlockIndex filterReadable(SimulatedServer server, ShuffleKey shuffle, BlockIndex entries) {
+    RpcConnection connection = connectToServer(server);
+    BlockIndex readable = new BlockIndex();
+    for (int index = 0; index < entries.size(); index++) {
+      BlockIndex entry = new BlockIndex();
+      entry.add(entries, index);
+      FetchRequest request =
+          FetchRequest.newBuilder()
+              .setApplicationId(shuffle.applicationId())
+              .setShuffleId(shuffle.shuffleId())
+              .setBlockIndex(ByteString.copyFrom(entry.encode()))
+              .build();
+      ByteBuf block =
+          await(
+                  "a block",
+                  connection.call(Methods.FETCH, request, Unpooled.EMPTY_BUFFER, WAIT_LIMIT))
+              .payload();
+      if (block.isReadable()) {
+        readable.add(entries, index);
+      }
+      block.release();
+    }
+    connection.close();
+    return readable;
+  }
+
+  private RpcConnection connectToServer(SimulatedServer server) {
+    return await(
+        "a connection", serverClient.connect(server.getAddress(), Notification.Listener.NONE));
   }
 
   <T> T draw(List<T> values) {

@@ -5,9 +5,6 @@ import io.faro.testing.support.Scheduler;
 import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.testing.support.SimulatedSharedMemory;
-import io.faro.transport.AdminMethods;
-import io.faro.transport.proto.AcquireLockRequest;
-import io.faro.transport.proto.ReleaseLockRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +29,7 @@ final class SimulatedFaults {
   private final SimulatedLoad load;
   private final SimulatedUpgrade upgrade;
   private final MembershipFaults membershipFaults;
+  private final OverlappingFaults overlappingFaults;
 
   SimulatedFaults(SimulatedCluster cluster, SimulatedLoad load, RepairMonitor monitor) {
     this.cluster = cluster;
@@ -39,10 +37,13 @@ final class SimulatedFaults {
     this.load = load;
     this.upgrade = new SimulatedUpgrade(cluster);
     this.membershipFaults = new MembershipFaults(cluster, monitor, upgrade);
+    this.overlappingFaults = new OverlappingFaults(cluster, monitor, membershipFaults);
   }
 
   List<Kind> listKinds() {
-    return Stream.concat(listOwnKinds().stream(), membershipFaults.listKinds().stream()).toList();
+    return Stream.of(listOwnKinds(), membershipFaults.listKinds(), overlappingFaults.listKinds())
+        .flatMap(List::stream)
+        .toList();
   }
 
   private List<Kind> listOwnKinds() {
@@ -55,6 +56,7 @@ final class SimulatedFaults {
         new Kind("connection-resets", Impact.MASKED, this::resetConnections),
         new Kind("erased-disks", Impact.ONE_COPY_ERASED, this::eraseDisks),
         new Kind("old-disks", Impact.ONE_COPY_ERASED, this::rollBackDisks),
+        new Kind("disks-copied-under-lock", Impact.ONE_COPY_ERASED, this::rollBackToLock),
         new Kind("flipped-bits", Impact.ONE_COPY_CORRUPTED, this::flipBits),
         new Kind("damaged-buffer", Impact.MASKED, this::damageBuffer),
         new Kind("full-disk", Impact.MASKED, server -> breakDisk(server, Condition.FULL)),
@@ -145,6 +147,17 @@ final class SimulatedFaults {
     }
   }
 
+  /** Restores the disks of a drain from which the same incarnation has resumed. */
+  private void rollBackToLock(SimulatedServer server) {
+    cluster.acquireLock(server);
+    Runnable restore = server.getDisks().takeSnapshot();
+    cluster.releaseLock(server);
+    scheduler.runFor(cluster.drawDuration(30));
+    server.setRestartDelay(Duration.ofSeconds(1));
+    server.runAfterNextExit(restore);
+    cluster.stopServer(server);
+  }
+
   private void flipBits(SimulatedServer server) {
     server.setRestartDelay(Duration.ofSeconds(1));
     String suffix = cluster.draw(List.of("", ".segment", ".segment"));
@@ -210,19 +223,13 @@ final class SimulatedFaults {
 
   /** Takes a maintenance lock, and either reboots the machine or withdraws without a restart. */
   private void runMaintenance(SimulatedServer server) {
-    AcquireLockRequest acquisition =
-        AcquireLockRequest.newBuilder().addServers(server.getName()).build();
-    cluster.pollUntilClear(
-        () -> cluster.call(AdminMethods.ACQUIRE_LOCK, acquisition).getWaitingReason());
+    cluster.acquireLock(server);
     scheduler.runFor(cluster.drawDuration(20));
     if (cluster.random.nextBoolean()) {
       server.setRestartDelay(cluster.drawDuration(MAX_RESTART_SECONDS));
       server.runAfterNextExit(server.getDisks()::losePower);
       cluster.stopServer(server);
     }
-    ReleaseLockRequest release =
-        ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
-    cluster.pollUntilClear(
-        () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
+    cluster.releaseLock(server);
   }
 }

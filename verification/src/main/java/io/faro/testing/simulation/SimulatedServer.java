@@ -28,6 +28,7 @@ final class SimulatedServer {
   private final SimulatedNetwork network;
   private final KeyRing keyRing;
   private final SimulatedDisks disks;
+  private final BadSector badSector = new BadSector();
   private ServerSettings settings;
   private SimulatedProcess process;
   private CompletableFuture<ShuffleServer> server = new CompletableFuture<>();
@@ -86,6 +87,10 @@ final class SimulatedServer {
 
   SimulatedDisks getDisks() {
     return disks;
+  }
+
+  BadSector getBadSector() {
+    return badSector;
   }
 
   SimulatedProcess getProcess() {
@@ -208,7 +213,9 @@ final class SimulatedServer {
   }
 
   private FileAccess newFileAccess(SimulatedProcess owner) {
-    FileAccess files = disks.newFileAccess((operation, path) -> beforeStep(owner, operation, path));
+    FileAccess files =
+        badSector.wrap(
+            disks.newFileAccess((operation, path) -> beforeStep(owner, operation, path)));
     return handoffSupported
         ? files
         : new ForwardingFileAccess(files) {

@@ -7,10 +7,7 @@ import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.testing.simulation.SimulatedClient.Shuffle;
-import io.faro.transport.AdminMethods;
-import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.MemberStatus;
-import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
 import java.util.List;
@@ -278,15 +275,9 @@ class ServerIdentityTest extends SimulationTestBase {
   }
 
   private Runnable snapshotUnderLock() {
-    AcquireLockRequest acquisition =
-        AcquireLockRequest.newBuilder().addServers(server.getName()).build();
-    cluster.pollUntilClear(
-        () -> cluster.call(AdminMethods.ACQUIRE_LOCK, acquisition).getWaitingReason());
+    cluster.acquireLock(server);
     Runnable restore = server.getDisks().takeSnapshot();
-    ReleaseLockRequest release =
-        ReleaseLockRequest.newBuilder().addServers(server.getName()).build();
-    cluster.pollUntilClear(
-        () -> cluster.call(AdminMethods.RELEASE_LOCK, release).getWaitingReason());
+    cluster.releaseLock(server);
     return restore;
   }
 
