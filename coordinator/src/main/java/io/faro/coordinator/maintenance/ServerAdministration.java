@@ -50,6 +50,11 @@ public final class ServerAdministration {
   public Empty removeServer(RemoveServerRequest request) {
     ServerRecord server = membership.resolveServer(request.getServer());
     if (!request.getForce() && !server.getDead() && !isDecommissioned(server)) {
+      if (isRecheckingCopies(server)) {
+        throw Checks.newUnavailableFailure(
+            "the decommissioned server '%s' checks its copies after the last removal or failure"
+                .formatted(Membership.getName(server)));
+      }
       throw Checks.newPreconditionFailure(
           "server '%s' is neither dead nor decommissioned; decommission it, or use --force"
               .formatted(Membership.getName(server)));
@@ -113,6 +118,14 @@ public final class ServerAdministration {
         .filter(disk -> disk.getState().equals("missing"))
         .map(disk -> Checks.sanitize(disk.getPath()))
         .toList();
+  }
+
+  /** The client retries such a removal, so that several servers can be removed in sequence. */
+  private boolean isRecheckingCopies(ServerRecord server) {
+    return server.getDecommissionMapVersion() != 0
+        && membership.isLive(server)
+        && membership.getActivity(server).getSettledMapVersion()
+            >= server.getDecommissionMapVersion();
   }
 
   private void checkBlocksCanMove(ServerRecord server) {

@@ -37,6 +37,13 @@ public final class Membership {
   private static final int MAX_SERVERS = 10_000;
   private static final int MAX_SERVER_ID = 1_000_000;
 
+  /**
+   * A new leader waits one dead timeout for this many missing servers, up to the maximum factor.
+   */
+  private static final int RECONNECTIONS_PER_TIMEOUT = 20;
+
+  private static final int MAX_TIMEOUT_FACTOR = 6;
+
   /** A running server finds a new leader within its heartbeat's timeout of 3 s. */
   private static final long MIN_ID_DELAY_MILLIS = 3_000;
 
@@ -165,8 +172,9 @@ public final class Membership {
     if (isMostOfFleetSilent()) {
       lastIsolatedMillis = nowMillis;
     } else if (nowMillis - lastIsolatedMillis > settings.deadTimeout().toMillis()) {
+      long reconnectionMillis = computeReconnectionTimeoutMillis();
       for (ServerRecord server : List.copyOf(state.getServers())) {
-        if (!server.getDead() && isOverdue(server)) {
+        if (!server.getDead() && isOverdue(server, reconnectionMillis)) {
           putServer(server.toBuilder().setDead(true));
         }
       }
@@ -242,7 +250,12 @@ public final class Membership {
   public void removeServer(ServerRecord server) {
     LOG.info("Server {} is removed", getName(server));
     writer.write(Change.newBuilder().setRemoveServer(getId(server)));
-    writer.writeCluster(state.getCluster().toBuilder().addRemovedServerIds(getId(server)));
+    ClusterRecord.Builder cluster = state.getCluster().toBuilder();
+    ServerRecord namesake = findServerByDecimalId(getName(server));
+    if (namesake != null) {
+      cluster.addAmbiguousServerIds(getId(namesake));
+    }
+    writer.writeCluster(cluster.addRemovedServerIds(getId(server)));
     advanceMapVersion(true);
     mapEncoder.resetChanges();
     activitiesById.remove(getId(server));
@@ -261,8 +274,8 @@ public final class Membership {
   /** Returns the server with this name or, failing that, this decimal id. */
   public ServerRecord resolveServer(String nameOrId) {
     ServerRecord server = findServerByName(nameOrId);
-    if (server == null && nameOrId.matches("\\d{1,9}")) {
-      server = state.findServer(Integer.parseInt(nameOrId));
+    if (server == null) {
+      server = findServerByDecimalId(nameOrId);
     }
     if (server == null) {
       throw Checks.newNotFoundFailure(
@@ -304,16 +317,32 @@ public final class Membership {
         || (!server.getDrained() && getActivity(server).isHeartbeatOverdue(clock.getMillis()));
   }
 
-  private boolean isOverdue(ServerRecord server) {
+  /**
+   * That more servers than a rack are missing after an election is more likely the leader's load.
+   */
+  private long computeReconnectionTimeoutMillis() {
+    long missingCount = state.getServers().stream().filter(this::isReconnecting).count();
+    long factor = 1 + Math.max(0, missingCount - 1) / RECONNECTIONS_PER_TIMEOUT;
+    return settings.deadTimeout().toMillis() * Math.min(MAX_TIMEOUT_FACTOR, factor);
+  }
+
+  private boolean isReconnecting(ServerRecord server) {
+    return !server.getDead()
+        && !server.getDrained()
+        && reconnectingServerIds.contains(getId(server));
+  }
+
+  private boolean isOverdue(ServerRecord server, long reconnectionMillis) {
     long silenceMillis = getSilenceMillis(server);
 
     boolean locked = findDrainTarget(server) != null;
     if (server.getDrained()) {
       return !locked && silenceMillis > settings.restartTimeout().toMillis();
     }
-    if (reconnectingServerIds.contains(getId(server))) {
+    if (isReconnecting(server)
+        && clock.getMillis() - lastReconnectionMillis <= reconnectionMillis) {
       // While others still arrive, the server may be in this leader's backlog of connections.
-      silenceMillis = Math.min(silenceMillis, clock.getMillis() - lastReconnectionMillis);
+      return false;
     }
     // A locked server that this leader never heard may have drained during the failover.
     return silenceMillis > settings.deadTimeout().toMillis()
@@ -327,6 +356,13 @@ public final class Membership {
         .orElse(null);
   }
 
+  private @Nullable ServerRecord findServerByDecimalId(String text) {
+    int serverId = text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
+    return state.getCluster().getAmbiguousServerIdsList().contains(serverId)
+        ? null
+        : state.findServer(serverId);
+  }
+
   private void checkIdentity(RegisterServerRequest request, @Nullable ServerRecord sameName) {
     Checks.checkClusterId(
         "the server's data", request.getClusterId(), state.getCluster().getClusterId());
@@ -335,13 +371,16 @@ public final class Membership {
       MountCheck.checkMounts(sameName.getRegistration(), request);
     }
     ServerRecord sameId = state.findServer(request.getServerId());
-    if (request.getServerId() != 0 && !Objects.equals(sameId, sameName)) {
+    if (request.getServerId() != 0 && sameId == null && sameName != null) {
+      throw Checks.newPreconditionFailure(
+          "the data directories belong to the unknown server id %d, and server '%s' has id %d; if a recovery has lost the removal of that one, run 'faro server remove --force %s'"
+              .formatted(
+                  request.getServerId(), request.getName(), getId(sameName), request.getName()));
+    }
+    if (sameId != null && !sameId.equals(sameName)) {
       throw Checks.newPreconditionFailure(
           "the data directories belong to server id %d (%s), not to the server named '%s'"
-              .formatted(
-                  request.getServerId(),
-                  sameId == null ? "unknown" : getName(sameId),
-                  request.getName()));
+              .formatted(request.getServerId(), getName(sameId), request.getName()));
     }
   }
 
@@ -381,13 +420,7 @@ public final class Membership {
    * it the ids that they have or know.
    */
   private int issueServerId() {
-    boolean reconnecting =
-        state.getServers().stream()
-            .anyMatch(
-                server ->
-                    !server.getDead()
-                        && !server.getDrained()
-                        && reconnectingServerIds.contains(getId(server)));
+    boolean reconnecting = state.getServers().stream().anyMatch(this::isReconnecting);
     if (!writer.createsCluster()
         && clock.getMillis() < (reconnecting ? MAX_ID_DELAY_MILLIS : MIN_ID_DELAY_MILLIS)) {
       throw Checks.newUnavailableFailure(
@@ -434,9 +467,7 @@ public final class Membership {
   /** A new leader has no heartbeat yet even of a running server. */
   private boolean mayBeServing(ServerRecord server) {
     boolean awaited =
-        !server.getDead()
-            && reconnectingServerIds.contains(getId(server))
-            && getSilenceMillis(server) < settings.deadTimeout().toMillis();
+        isReconnecting(server) && getSilenceMillis(server) < settings.deadTimeout().toMillis();
     return !server.getDrained() && (isLive(server) || awaited);
   }
 

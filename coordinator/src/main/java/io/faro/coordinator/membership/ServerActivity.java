@@ -17,6 +17,7 @@ public final class ServerActivity {
   private long lastHeardMillis;
   private boolean heartbeatRequested;
   private long nextInventoryMillis;
+  private long settledMapVersion;
   private long rateSampleMillis;
   private long rateSamplePushedBytes;
   private double pushBytesPerSecond;
@@ -39,6 +40,9 @@ public final class ServerActivity {
       rateSamplePushedBytes = pushedBytes;
     }
     heartbeat = request.hasInventory() ? request.toBuilder().clearInventory().build() : request;
+    if (request.getUnderReplicatedBytes() == 0) {
+      settledMapVersion = request.getKnownMapVersion();
+    }
     channel = requestChannel;
     lastHeardMillis = nowMillis;
     heartbeatRequested = false;
@@ -68,6 +72,11 @@ public final class ServerActivity {
   /** Returns the last heartbeat, without its inventory; the default instance before the first. */
   public HeartbeatRequest getHeartbeat() {
     return heartbeat;
+  }
+
+  /** Returns the last map version under which the server reported no under-replicated bytes. */
+  public long getSettledMapVersion() {
+    return settledMapVersion;
   }
 
   long getSilenceMillis(long nowMillis) {

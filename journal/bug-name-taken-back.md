@@ -1,0 +1,17 @@
+# An old or duplicate process took a name from the server with the data
+
+**Found by** independent testers (models), with `history/replaced-process-returns`, `review/replaced-host-boots` and `coordinator/duplicate-name-wins-at-failover`.
+The rightful server was locked out or told to exit, and its `disk` blocks were reported as lost.
+
+**Cause.** The coordinator remembered one previous incarnation, and otherwise gave the name to any process while it had no live heartbeat: in every planned restart and after every failover.
+
+**Fix.** `SuccessionCheck` ties the id to one history of disks. Empty disks at another address get it only from a dead server. The record keeps the map version of the last such takeover, and a
+registration carries the version of the last map that its disks got from a leader, from the `members` file. Older disks are refused as replaced, and copy their blocks to the members.
+They are accepted at the successor's own address, so that a disk that was not mounted can return. A new leader treats a server that it has not heard yet as running.
+
+**What failed on the way.** The review's rule by disk ids admits the old host whenever the successor is dead, and has to follow disks that are added or drained. A map version needs neither.
+
+**Tests.** `ServerIdentityTest.replacedHostDoesNotTakeItsNameBack` and `duplicateNameWinsNeitherAFailoverNorAPlannedRestart` failed before. `earlierDisksReturnAtTheSameAddress` guards the exception.
+`MembershipTest.repairEpochRisesAfterCrashLostBlocksAndEmptyDisks` took the name of a server that was not dead; it now waits for the death.
+
+**Cost.** A replacement at a new address waits for `dead-timeout`, for `restart-timeout` after a planned stop, or for `server remove --force`. Disks that only a version before 0.2.1 has used are not recognized as replaced.
