@@ -36,6 +36,7 @@ final class FakeCoordinator implements AutoCloseable {
   private boolean servesOtherCluster;
   private int refusalCount;
   private int ignoredServerId;
+  private boolean ignoresLossCounts;
 
   FakeCoordinator(Platform platform, Network network, KeyRing keyRing) throws IOException {
     RpcService service =
@@ -79,9 +80,20 @@ final class FakeCoordinator implements AutoCloseable {
     mapVersion++;
   }
 
-  /** Fails the heartbeats of {@code serverId} from now on. */
+  /** Fails the heartbeats of {@code serverId} from now on; 0 for none. */
   synchronized void ignoreHeartbeats(int serverId) {
     ignoredServerId = serverId;
+  }
+
+  synchronized void ignoreLossCounts() {
+    ignoresLossCounts = true;
+  }
+
+  synchronized void raiseRepairEpoch(int serverId) {
+    Member member = members.get(serverId);
+    putMember(
+        new Member(
+            serverId, member.address(), serverId, member.status(), member.repairEpoch() + 1));
   }
 
   synchronized void setServesOtherCluster(boolean value) {
@@ -145,10 +157,8 @@ final class FakeCoordinator implements AutoCloseable {
     if (member == null || servesOtherCluster) {
       throw new RpcException(ErrorCode.ERROR_CODE_NOT_FOUND, "the server is not registered");
     }
-    if (request.getLossCount() > getHeartbeat(serverId).getLossCount()) {
-      putMember(
-          new Member(
-              serverId, member.address(), serverId, member.status(), member.repairEpoch() + 1));
+    if (!ignoresLossCounts && request.getLossCount() > getHeartbeat(serverId).getLossCount()) {
+      raiseRepairEpoch(serverId);
     }
     heartbeats.put(serverId, request);
     call.respond(

@@ -2,13 +2,20 @@ package io.faro.server;
 
 import static io.faro.server.TestCluster.APPLICATION_ID;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.Member;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.ShuffleDeletion;
+import io.faro.transport.proto.VerifyRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -103,6 +110,30 @@ class RepairTargetTest extends ClusterFixture {
 
     waitUntil(() -> coordinator.isFullyReplicated(1));
     assertThat(cluster.getStatus(3).storage().storedBytes()).isZero();
+  }
+
+  @Test
+  void copyFromTheCacheOfAFailedDiskGetsAnotherCopy() {
+    cluster.startServers(3);
+    pushCopies(1, 1);
+    cluster.connect(1, Principal.of(Role.ADMIN)).call(Methods.FLUSH, Empty.getDefaultInstance());
+    // The peers have checked their groups before the copy arrives.
+    coordinator.ignoreHeartbeats(1);
+    cluster.getFiles(1).setFailing(true);
+    VerifyRequest verify =
+        VerifyRequest.newBuilder().setIncarnation(cluster.getServer(1).getIncarnation()).build();
+    assertFailsWith(
+        ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
+        () -> cluster.connect(1, Principal.of(Role.CLUSTER)).call(Methods.VERIFY, verify));
+    coordinator.raiseRepairEpoch(1);
+    waitUntil(() -> coordinator.isFullyReplicated(2) && coordinator.isFullyReplicated(3));
+
+    coordinator.ignoreLossCounts();
+    coordinator.ignoreHeartbeats(0);
+
+    for (TestClient peer : List.of(cluster.connect(2), cluster.connect(3))) {
+      waitUntil(() -> peer.readAttempts().contains(1L));
+    }
   }
 
   private List<Integer> listCandidateIds() {

@@ -82,7 +82,8 @@ class RepairTest extends ClusterFixture {
     client.push(client.newPush(REPLICATED_GROUP).setSync(true), client.newBlock(1));
     assertThat(cluster.getStatus(1).underReplicatedBytes()).isPositive();
     cluster.crash(1);
-    cluster.start(1);
+    long incarnation = cluster.start(1).getIncarnation();
+    waitUntil(() -> coordinator.getRegistration(1).getIncarnation() == incarnation);
     waitUntil(() -> coordinator.knowsCurrentMap(1));
     assertThat(coordinator.isFullyReplicated(1)).isFalse();
 

@@ -37,7 +37,12 @@ class MembershipChangeTest extends SimulationTestBase {
     "erased-rack, 7, a b a a a a a, 4",
     "erased-rack, 30, a b c d e, 1",
     "decommission, 6, a b c, 4",
-    "erased-during-stop, 3, a, 4"
+    "erased-during-stop, 3, a, 4",
+    "bad-sector, 4, a, 2",
+    "crash-while-cut-off, 4, a b, 2",
+    "disk-fault-in-repair, 4, a b, 2",
+    "disk-fault-in-decommission, 4, a, 2",
+    "replaced-in-decommission, 4, a, 2"
   })
   void everyBlockHasTwoIndependentCopiesWhenTheStatusSaysSo(
       String fault, int serverCount, String racks, int seedCount) {
