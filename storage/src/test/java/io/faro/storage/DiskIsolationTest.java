@@ -1,5 +1,6 @@
 package io.faro.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.core.ShuffleKey;
@@ -14,6 +15,18 @@ import org.junit.jupiter.api.Test;
 
 /** A disk's failure affects only that disk, and never prevents freeing space. */
 class DiskIsolationTest extends StoreFixture {
+  @Test
+  void startsWithoutADirectoryThatCannotBeListed() {
+    open();
+    stop(5);
+    files.setFault(firstDisk, Fault.LISTING_FAILS);
+
+    assertThat(open().problems()).singleElement().asString().contains("Bad message");
+
+    assertThat(getState(firstDisk)).isEqualTo(State.MISSING);
+    assertThat(getState(secondDisk)).isEqualTo(State.HEALTHY);
+  }
+
   @Test
   void deletesSegmentsOfADiskWithoutInodes() {
     directories = List.of(firstDisk);

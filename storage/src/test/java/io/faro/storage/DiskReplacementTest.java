@@ -150,6 +150,18 @@ class DiskReplacementTest extends StoreFixture {
   }
 
   @Test
+  void formatsNoDirectoryWhoseConfiguredMountIsAbsent() {
+    files.absentMounts.add(secondDisk);
+
+    assertThatThrownBy(this::open).hasMessageContainingAll(secondDisk.toString(), "not mounted");
+    directories = List.of(firstDisk);
+    open();
+    assertThatThrownBy(() -> store.addDisk(secondDisk).join()).hasMessageContaining("not mounted");
+
+    assertThat(secondDisk).isEmptyDirectory();
+  }
+
+  @Test
   void aRefusedAliasLeavesTheDirectoryLocked() throws IOException {
     open();
     Path alias = Files.createSymbolicLink(root.resolve("alias"), firstDisk);

@@ -6,6 +6,7 @@ import io.faro.storage.file.LocalSharedMemory;
 import io.faro.storage.file.SharedMemory;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,6 +32,8 @@ final class FaultyFileAccess extends ForwardingFileAccess {
     SEGMENT_READS_FAIL,
     /** Writes and the reads of segments fail, so a start can still identify the disk. */
     DYING,
+    /** The directory can be opened but not read. */
+    LISTING_FAILS,
     /** No file can be created, but any can be deleted. */
     NO_INODES,
     /** Only the writes to segments block. */
@@ -44,6 +47,9 @@ final class FaultyFileAccess extends ForwardingFileAccess {
 
   /** The directories that are reported as mount points. */
   final Set<Path> mountPoints = ConcurrentHashMap.newKeySet();
+
+  /** The directories that are reported as configured mount points that are not mounted. */
+  final Set<Path> absentMounts = ConcurrentHashMap.newKeySet();
 
   /** If positive, the size of each directory's file system, which its files then fill. */
   volatile long capacityBytes;
@@ -124,7 +130,9 @@ final class FaultyFileAccess extends ForwardingFileAccess {
 
   @Override
   public List<String> list(Path directory) throws IOException {
-    check(directory, false);
+    if (check(directory, false) == Fault.LISTING_FAILS) {
+      throw new UncheckedIOException(new IOException("Bad message"));
+    }
     return super.list(directory);
   }
 
@@ -161,6 +169,11 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   @Override
   public Path findMountPoint(Path directory) throws IOException {
     return mountPoints.contains(directory) ? directory : super.findMountPoint(directory);
+  }
+
+  @Override
+  public @Nullable Path findAbsentMount(Path directory) {
+    return absentMounts.contains(directory) ? directory : null;
   }
 
   @Override

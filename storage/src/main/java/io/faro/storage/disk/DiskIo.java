@@ -8,12 +8,14 @@ import io.faro.storage.file.FileAccess.OpenFile;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -220,6 +222,10 @@ public final class DiskIo {
     return call(false, () -> files.list(directory));
   }
 
+  @Nullable Path findAbsentMount() throws IOException {
+    return call(false, () -> Optional.ofNullable(files.findAbsentMount(directory))).orElse(null);
+  }
+
   FileAccess.Space getSpace() throws IOException {
     return call(false, () -> files.getSpace(directory));
   }
@@ -341,6 +347,10 @@ public final class DiskIo {
     }
     try {
       return operation.run();
+    } catch (UncheckedIOException e) {
+      // Reading a damaged directory fails this way.
+      failureHandler.onFailure(e.getCause(), writing);
+      throw e.getCause();
     } catch (IOException e) {
       if (writing || !(e instanceof NoSuchFileException || e instanceof EOFException)) {
         failureHandler.onFailure(e, writing);

@@ -5,6 +5,7 @@ import io.faro.storage.format.FileNames;
 import io.faro.storage.format.IdentityFile;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ public record Inspection(
   static Inspection read(Disk disk, boolean create) throws IOException {
     if (!create) {
       checkExists(disk);
+    }
+    Path absentMount = disk.io.findAbsentMount();
+    if (absentMount != null && disk.io.readFile(FileNames.IDENTITY) == null) {
+      throw new IOException(
+          "it has no identity file, and %s of /etc/fstab is not mounted; mount its disk"
+              .formatted(absentMount));
     }
     disk.lockDirectory();
     List<ServerIdentity> owners = new ArrayList<>();

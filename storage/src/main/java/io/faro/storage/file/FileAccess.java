@@ -65,6 +65,12 @@ public interface FileAccess {
   Path findMountPoint(Path directory) throws IOException;
 
   /**
+   * Returns the mount point that /etc/fstab gives {@code directory}, if it is not mounted. The
+   * directory need not exist.
+   */
+  @Nullable Path findAbsentMount(Path directory) throws IOException;
+
+  /**
    * Creates {@code directory} durably if needed, and locks it until the result is closed.
    *
    * @throws DirectoryLockedException if another store holds the lock

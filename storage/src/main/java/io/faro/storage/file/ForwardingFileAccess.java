@@ -51,6 +51,11 @@ public abstract class ForwardingFileAccess implements FileAccess {
   }
 
   @Override
+  public @Nullable Path findAbsentMount(Path directory) throws IOException {
+    return delegate.findAbsentMount(directory);
+  }
+
+  @Override
   public Closeable lockDirectory(Path directory) throws IOException {
     return delegate.lockDirectory(directory);
   }

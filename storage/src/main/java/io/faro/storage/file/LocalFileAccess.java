@@ -1,7 +1,5 @@
 package io.faro.storage.file;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,7 +8,6 @@ import com.sun.nio.file.ExtendedOpenOption;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -35,7 +32,6 @@ import org.slf4j.LoggerFactory;
 /** The operating system's files. Only their owner can read the files that it creates. */
 public final class LocalFileAccess implements FileAccess {
   private static final Logger LOG = LoggerFactory.getLogger(LocalFileAccess.class);
-  private static final Path MOUNT_TABLE = Path.of("/proc/self/mounts");
   private static final String LOCK_FILE = "lock";
   private static final int BOUNCE_BUFFER_BYTES = 1 << 20;
 
@@ -81,8 +77,6 @@ public final class LocalFileAccess implements FileAccess {
   public List<String> list(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.map(file -> file.getFileName().toString()).sorted().toList();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
     }
   }
 
@@ -115,19 +109,12 @@ public final class LocalFileAccess implements FileAccess {
 
   @Override
   public Path findMountPoint(Path directory) throws IOException {
-    Path realPath = directory.toRealPath();
-    List<String> mounts =
-        Files.exists(MOUNT_TABLE) ? Files.readAllLines(MOUNT_TABLE, ISO_8859_1) : List.of();
-    Set<String> mountPoints = new HashSet<>();
-    // The second field is the mount point, with octal escapes for white space and backslashes.
-    mounts.forEach(
-        line ->
-            mountPoints.add(
-                new String(line.split(" ", 3)[1].translateEscapes().getBytes(ISO_8859_1), UTF_8)));
-    while (realPath.getParent() != null && !mountPoints.contains(realPath.toString())) {
-      realPath = realPath.getParent();
-    }
-    return realPath;
+    return MountTables.SYSTEM.findMountPoint(directory);
+  }
+
+  @Override
+  public @Nullable Path findAbsentMount(Path directory) throws IOException {
+    return MountTables.SYSTEM.findAbsentMount(directory);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.faro.storage.file;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +56,20 @@ class LocalFileAccessTest {
         assertThatThrownBy(() -> file.read(ByteBuffer.allocate(2), ALIGNED_BYTES))
             .isInstanceOf(EOFException.class);
       }
+    }
+  }
+
+  @Test
+  void locksADirectoryWhoseLockFileIsReadOnly(@TempDir Path directory) throws IOException {
+    // Not even root may write this file, as on a read-only file system.
+    Path readOnlyFile = Path.of("/proc/sys/kernel/ostype");
+    assumeTrue(Files.isRegularFile(readOnlyFile), "needs Linux's /proc");
+    Files.createSymbolicLink(directory.resolve("lock"), readOnlyFile);
+    FileAccess files = new LocalFileAccess(false);
+
+    try (Closeable ignored = files.lockDirectory(directory)) {
+      assertThatThrownBy(() -> files.lockDirectory(directory))
+          .isInstanceOf(DirectoryLockedException.class);
     }
   }
 }

@@ -14,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The disks of one machine, one for each directory. They outlive its processes. A power loss drops
@@ -202,6 +203,11 @@ public final class SimulatedDisks {
     @Override
     public Path findMountPoint(Path directory) {
       return directory;
+    }
+
+    @Override
+    public @Nullable Path findAbsentMount(Path directory) {
+      return null;
     }
 
     @Override
