@@ -43,18 +43,34 @@ class DiskFaultRepairTest extends ClusterFixture {
   void replacesACopyThatOnlyTheCacheOfAFailedDiskHas() {
     cluster.startServers(3);
     pushCopies(1, 1, 2);
-    cluster.connect(1, Principal.of(Role.ADMIN)).call(Methods.FLUSH, Empty.getDefaultInstance());
 
+    failDiskOfFirstServer();
+
+    TestClient third = cluster.connect(3);
+    waitUntil(() -> third.readAttempts().contains(1L));
+    assertThat(cluster.connect(1).readAttempts()).containsExactly(1L);
+  }
+
+  @Test
+  void makesTwoCopiesOfABlockThatOnlyTheCacheOfAFailedDiskHas() {
+    cluster.startServers(4);
+    pushCopies(1, 1, 2);
+    cluster.crash(2);
+    failDiskOfFirstServer();
+    TestClient third = cluster.connect(3);
+    TestClient fourth = cluster.connect(4);
+
+    waitUntil(() -> third.readAttempts().contains(1L) && fourth.readAttempts().contains(1L));
+  }
+
+  private void failDiskOfFirstServer() {
+    cluster.connect(1, Principal.of(Role.ADMIN)).call(Methods.FLUSH, Empty.getDefaultInstance());
     cluster.getFiles(1).setFailing(true);
     VerifyRequest verify =
         VerifyRequest.newBuilder().setIncarnation(cluster.getServer(1).getIncarnation()).build();
     assertFailsWith(
         ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
         () -> cluster.connect(1, Principal.of(Role.CLUSTER)).call(Methods.VERIFY, verify));
-
-    TestClient third = cluster.connect(3);
-    waitUntil(() -> third.readAttempts().contains(1L));
-    assertThat(cluster.connect(1).readAttempts()).containsExactly(1L);
   }
 
   private void hideBlockOnFirstServer() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.faro.core.ShuffleKey;
 import io.faro.storage.DiskStatus.State;
 import io.faro.storage.FaultyFileAccess.Fault;
+import io.faro.storage.file.FileAccess.Space;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,6 +40,36 @@ class DiskIsolationTest extends StoreFixture {
     store.deleteApplication(SHUFFLE.applicationId());
 
     waitUntil(() -> listSegments(firstDisk).isEmpty());
+  }
+
+  @Test
+  void aFullDiskThatCannotDeleteIsFailed() {
+    directories = List.of(firstDisk);
+    open();
+    appendAttempts(SHUFFLE, 0, 20);
+    store.flushAll().join();
+    files.capacityBytes = 1000;
+    files.setFault(firstDisk, Fault.WRITES_FAIL);
+
+    store.deleteApplication(SHUFFLE.applicationId());
+
+    waitUntil(() -> getState(firstDisk) == State.FAILED);
+  }
+
+  @Test
+  void compactsADiskThatWasFilledUnderASmallerReserve() {
+    directories = List.of(firstDisk);
+    // Segments of 1 GiB make a reserve of 4 GiB. Small ones had left half of 1 GiB.
+    runsPerSegment = (1 << 30) / runBytes;
+    open();
+    appendAttempts(SHUFFLE, 0, 2);
+    appendAttempts(new ShuffleKey(8, 1), 0, 2);
+    store.flushAll().join();
+    files.fixedSpace = new Space(1L << 40, 512 << 20);
+
+    store.deleteApplication(8);
+
+    waitUntil(() -> store.getStatistics().relocatedBytes() > 0);
   }
 
   @Test

@@ -54,6 +54,9 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   /** If positive, the size of each directory's file system, which its files then fill. */
   volatile long capacityBytes;
 
+  /** If set, what each directory's file system reports. */
+  volatile @Nullable Space fixedSpace;
+
   volatile Runnable syncObserver = () -> {};
   volatile Runnable readObserver = () -> {};
   volatile Consumer<Path> segmentReadObserver = directory -> {};
@@ -156,6 +159,9 @@ final class FaultyFileAccess extends ForwardingFileAccess {
   @Override
   public Space getSpace(Path directory) throws IOException {
     spaceReadCount.incrementAndGet();
+    if (fixedSpace != null) {
+      return fixedSpace;
+    }
     if (capacityBytes > 0) {
       long usedBytes =
           list(directory).stream()

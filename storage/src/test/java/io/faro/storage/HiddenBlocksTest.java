@@ -110,6 +110,8 @@ class HiddenBlocksTest extends StoreFixture {
 
   @Test
   void aRunThatIsEvictedFromAHungDiskIsHiddenAtOnce() {
+    // The locate must not depend on a maintenance tick after the eviction.
+    maintenanceInterval = Duration.ofMillis(500);
     diskTimeout = Duration.ofSeconds(1);
     directories = List.of(firstDisk);
     List<Block> expected = fillStore();

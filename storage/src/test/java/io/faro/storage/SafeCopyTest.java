@@ -14,6 +14,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy counts, and lets another be dropped, only if it is expected to last. */
 class SafeCopyTest extends StoreFixture {
@@ -73,10 +74,7 @@ class SafeCopyTest extends StoreFixture {
     directories = List.of(firstDisk);
     List<Block> expected = fillStore();
     restart();
-    Path segment = listSegments(firstDisk).get(0);
-    byte[] content = Files.readAllBytes(segment);
-    content[20_000] ^= 1;
-    Files.write(segment, content);
+    corruptBlock();
     byte[] checkpoint = Files.readAllBytes(firstDisk.resolve("checkpoint"));
 
     assertThat(readAll(SHUFFLE)).hasSize(expected.size() - 1);
@@ -84,6 +82,19 @@ class SafeCopyTest extends StoreFixture {
         () -> !Arrays.equals(checkpoint, Files.readAllBytes(firstDisk.resolve("checkpoint"))));
     crash();
     open();
+
+    assertThat(countSafeCopies(SHUFFLE)).isEqualTo(expected.size() - 1);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-unread-corruption.md")
+  void aCorruptBlockThatNoReadHasMetIsNoCopy() throws IOException {
+    directories = List.of(firstDisk);
+    List<Block> expected = fillStore();
+    restart();
+
+    corruptBlock();
+    waitForTicks(100);
 
     assertThat(countSafeCopies(SHUFFLE)).isEqualTo(expected.size() - 1);
   }
@@ -122,6 +133,13 @@ class SafeCopyTest extends StoreFixture {
     Files.write(segment, new byte[(int) Files.size(copy)]);
 
     assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  private void corruptBlock() throws IOException {
+    Path segment = listSegments(firstDisk).get(0);
+    byte[] content = Files.readAllBytes(segment);
+    content[20_000] ^= 1;
+    Files.write(segment, content);
   }
 
   private List<Block> fillStore() {

@@ -49,6 +49,7 @@ abstract class StoreFixture {
   long runsPerSegment = 4;
   Duration maxDirtyAge = Duration.ofHours(1);
   Duration checkpointInterval = Duration.ofHours(1);
+  Duration maintenanceInterval = Duration.ofMillis(5);
   Duration diskTimeout = Duration.ofHours(1);
 
   private final List<Throwable> taskFailures = new CopyOnWriteArrayList<>();
@@ -84,7 +85,7 @@ abstract class StoreFixture {
             Duration.ofSeconds(20),
             checkpointInterval,
             diskTimeout,
-            Duration.ofMillis(5),
+            maintenanceInterval,
             metadataBytes);
     BlockStore.Listener listener =
         new BlockStore.Listener() {

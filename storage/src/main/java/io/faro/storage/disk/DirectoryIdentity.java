@@ -8,6 +8,7 @@ import io.faro.storage.format.FileNames;
 import io.faro.storage.format.IdentityFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,7 +67,10 @@ final class DirectoryIdentity {
   /** Returns the identity of a directory with {@code fileNames}, or null if none is readable. */
   @Nullable IdentityFile load(List<String> fileNames) throws IOException {
     IdentityFile primary = readFile(FileNames.IDENTITY);
-    IdentityFile copy = readFile(FileNames.IDENTITY_COPY);
+    IdentityFile copy =
+        primary != null
+            ? readFile(FileNames.formatIdentityCopyName(primary.diskId()))
+            : readNewestCopy(fileNames);
     IdentityFile found = primary != null ? primary : copy;
     boolean hasOwnerFile =
         primary != null
@@ -80,8 +84,10 @@ final class DirectoryIdentity {
 
   /** Returns whether the path still leads to the disk id that was loaded or stored. */
   boolean hasSameDiskId() throws IOException {
-    IdentityFile primary = readFile(FileNames.IDENTITY);
-    IdentityFile found = primary != null ? primary : readFile(FileNames.IDENTITY_COPY);
+    if (hasCopy()) {
+      return true;
+    }
+    IdentityFile found = readFile(FileNames.IDENTITY);
     IdentityFile target = expected;
     return found == null
         ? foundDiskId == 0
@@ -96,10 +102,10 @@ final class DirectoryIdentity {
         io.open(directory.resolve(FileNames.formatOwnerName(identity.getOwner())), Mode.WRITE)
             .close();
       }
+      copyCurrent = false;
       if (stored != null) {
         // On a full file system, the outdated copy makes room for the new file.
-        copyCurrent = false;
-        io.delete(directory.resolve(FileNames.IDENTITY_COPY));
+        io.delete(getCopyFile());
       }
       io.replaceFile(FileNames.IDENTITY, file -> file.write(identity.encode(), 0));
       foundDiskId = identity.diskId();
@@ -110,9 +116,36 @@ final class DirectoryIdentity {
     }
   }
 
+  /** Reads no data, so the check of each batch never waits behind the disk's other transfers. */
+  private boolean hasCopy() throws IOException {
+    try {
+      io.open(getCopyFile(), Mode.READ).close();
+      return true;
+    } catch (NoSuchFileException e) {
+      return false;
+    }
+  }
+
+  private Path getCopyFile() {
+    return directory.resolve(FileNames.formatIdentityCopyName(foundDiskId));
+  }
+
+  private @Nullable IdentityFile readNewestCopy(List<String> fileNames) throws IOException {
+    IdentityFile newest = null;
+    for (String name : fileNames) {
+      IdentityFile copy = FileNames.isIdentityCopy(name) ? readFile(name) : null;
+      if (copy != null && (newest == null || copy.generation() > newest.generation())) {
+        newest = copy;
+      }
+    }
+    return newest;
+  }
+
   private boolean tryWriteCopy(IdentityFile identity) {
     try {
-      io.replaceFile(FileNames.IDENTITY_COPY, file -> file.write(identity.encode(), 0));
+      io.replaceFile(
+          FileNames.formatIdentityCopyName(identity.diskId()),
+          file -> file.write(identity.encode(), 0));
       return true;
     } catch (IOException e) {
       // The disk's failure handler has recorded the error.

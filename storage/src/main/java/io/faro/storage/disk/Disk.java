@@ -169,7 +169,7 @@ public final class Disk {
 
   /** Makes the end of the current failure start a repair, which has not seen all blocks. */
   public void requestRecheck() {
-    recheckDue = true;
+    recheckDue |= failed;
   }
 
   /** Returns whether reads still wait for the disk, although it may be hung. */

@@ -231,7 +231,15 @@ public final class DiskIo {
   }
 
   public void delete(Path file) throws IOException {
-    run(true, () -> files.delete(file));
+    try {
+      run(true, () -> files.delete(file));
+    } catch (IOException e) {
+      // Unlike a write, a deletion fails a full disk too, which could otherwise never be emptied.
+      if (!isClosed()) {
+        failureHandler.onFailure(e, /* writing= */ false);
+      }
+      throw e;
+    }
   }
 
   public void syncDirectory() throws IOException {

@@ -154,6 +154,7 @@ public final class DiskSet {
   /** Unlocks a disk that could not be attached, so that it can be unmounted. */
   public void release(Disk disk) {
     disk.identified = false;
+    disk.listed = false;
     if (disk.isHung()) {
       detach(disk);
     } else {

@@ -14,14 +14,23 @@ import java.util.regex.Pattern;
 /** The names of the files in a data directory. */
 public final class FileNames {
   public static final String IDENTITY = "identity";
-  public static final String IDENTITY_COPY = "identity.copy";
   public static final String CHECKPOINT = "checkpoint";
 
   private static final Pattern SEGMENT = Pattern.compile("[0-9a-f]{16}\\.segment");
+  private static final Pattern IDENTITY_COPY = Pattern.compile("[0-9a-f]{16}\\.identity");
   private static final Pattern OWNER =
       Pattern.compile("server-(\\d{1,9})-of-((?:[\\w.*+-]|%[0-9A-F]{2})+)\\.owner");
 
   private FileNames() {}
+
+  /** Returns the name of the identity file's copy, whose presence alone identifies a disk. */
+  public static String formatIdentityCopyName(long diskId) {
+    return HexFormat.of().toHexDigits(diskId) + ".identity";
+  }
+
+  public static boolean isIdentityCopy(String fileName) {
+    return IDENTITY_COPY.matcher(fileName).matches();
+  }
 
   public static String formatSegmentName(long segmentId) {
     return HexFormat.of().toHexDigits(segmentId) + ".segment";

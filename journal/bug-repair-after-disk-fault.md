@@ -1,0 +1,17 @@
+# Repair skipped the blocks that a transient disk fault hid
+
+**Found by** an independent tester (a model), with `history/transient-disk-fault` in its three modes. The status was clean with one copy.
+
+**Cause.** A pass over a `replicated` group succeeds on an incomplete listing, because the other holder is expected to repair. Nothing started another pass when the blocks returned.
+
+**Fix.** The end of a hang, a remount, a passed probe, a rescan and `faro disk add` report the return, which raises the repair epoch. A start that finds a run which
+the stop's checkpoint lacks is not clean.
+
+**On the way.** Reporting after every passed probe would loop on a bad sector in an index: the repair's listing fails the disk again. So a probe reports only if a run
+failed for the first time, or an earlier probe failed too. The stricter clean start exposed a relocation that finished during the stop's checkpoint, and was listed
+twice or not at all. Such a relocation is now discarded.
+
+**Tests.** `DiskFaultRepairTest`, `HiddenBlocksTest.theEndOfADiskFaultStartsAnotherRepair` and `aDiskThatReturnsAtAPlannedRestartStartsARepair`,
+`SafeCopyTest.aKnownBadSectorStartsNoEndlessRepair`.
+
+**Cost.** A transient fault raises the repair epoch twice, not once.
