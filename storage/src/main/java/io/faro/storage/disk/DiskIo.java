@@ -1,5 +1,7 @@
 package io.faro.storage.disk;
 
+import static java.util.Objects.requireNonNull;
+
 import io.faro.core.runtime.Platform;
 import io.faro.storage.StorageException;
 import io.faro.storage.file.FileAccess;
@@ -357,8 +359,9 @@ public final class DiskIo {
       return operation.run();
     } catch (UncheckedIOException e) {
       // Reading a damaged directory fails this way.
-      failureHandler.onFailure(e.getCause(), writing);
-      throw e.getCause();
+      IOException cause = requireNonNull(e.getCause());
+      failureHandler.onFailure(cause, writing);
+      throw cause;
     } catch (IOException e) {
       if (writing || !(e instanceof NoSuchFileException || e instanceof EOFException)) {
         failureHandler.onFailure(e, writing);
