@@ -60,7 +60,7 @@ class DiskIsolationTest extends StoreFixture {
   void compactsADiskThatWasFilledUnderASmallerReserve() {
     directories = List.of(firstDisk);
     // Segments of 1 GiB make a reserve of 4 GiB. Small ones had left half of 1 GiB.
-    runsPerSegment = (1 << 30) / runBytes;
+    runsPerSegment = (1L << 30) / runBytes;
     open();
     appendAttempts(SHUFFLE, 0, 2);
     appendAttempts(new ShuffleKey(8, 1), 0, 2);
