@@ -15,7 +15,10 @@ the queue therefore closes up to a quarter of the connections of the waiting app
 **What failed on the way.** The first version reclaimed connections in the same step in which it had taken the waiting link from the queue. It saw no waiting application, and a read from three
 servers with two sockets never ended. A link also looked like a newly opening connection at each retry, so a search without sockets never reached its timeout.
 
-**Tests.** In `SocketLimitTest`: `waitsForSocketsInsteadOfUsingOtherServers`, `concurrentApplicationsShareTheSockets`, `recoversAtItsLimitFromAPauseOfAllServers`,
+A tester of the fix (a model) then showed that it held only for IP addresses. A host lookup needs a descriptor too, and the JVM caches its failure for 10 s, so healthy servers
+counted as down and 2,000 slices got one copy. `HostResolver` now starts no lookup without a free descriptor, and keeps a host's last address during a shortage.
+
+**Tests.** `HostResolverTest`, and in `SocketLimitTest`: `waitsForSocketsInsteadOfUsingOtherServers`, `concurrentApplicationsShareTheSockets`, `recoversAtItsLimitFromAPauseOfAllServers`,
 `readsFromMoreServersThanItHasSockets` and `aSearchWithoutSocketsNamesNoAttempt`.
 
 **Cost.** With only one socket, a `replicated` write now waits, and no longer saves a single copy.

@@ -19,9 +19,11 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
@@ -46,6 +48,9 @@ public final class NettyNetwork implements Network {
   private final Tls tls;
   private final EventLoopGroup group;
   private final PayloadAllocator allocator = new PayloadAllocator(SPARE_PAYLOAD_BYTES);
+
+  private final HostResolver hosts =
+      new HostResolver(NettyNetwork::findAddress, NettyNetwork::hasFreeDescriptor);
 
   /** Name lookups block, so they must not run on an I/O thread. */
   private final ExecutorService resolver =
@@ -75,8 +80,9 @@ public final class NettyNetwork implements Network {
     }
     Channel channel;
     try {
-      channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+      channel = newChannel();
     } catch (ChannelException e) {
+      hosts.recordShortage();
       failConnection(address, handlerFactory, Objects.requireNonNullElse(e.getCause(), e));
       return;
     }
@@ -105,20 +111,44 @@ public final class NettyNetwork implements Network {
     loop.execute(() -> handlerFactory.apply(new FailedStream(loop, address)).onClosed(reason));
   }
 
-  private static void resolveAndConnect(Address address, Channel channel, NettyStream stream) {
-    InetSocketAddress socketAddress =
-        new InetSocketAddress(
-            address.ipAddress().isEmpty() ? address.host() : address.ipAddress(), address.port());
+  private static Channel newChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  private static boolean hasFreeDescriptor() {
+    try {
+      newChannel().unsafe().closeForcibly();
+      return true;
+    } catch (ChannelException e) {
+      return false;
+    }
+  }
+
+  @SuppressWarnings("AddressSelection") // A node has one address.
+  private static InetAddress findAddress(String host) throws UnknownHostException {
+    return InetAddress.getByName(host);
+  }
+
+  private void resolveAndConnect(Address address, Channel channel, NettyStream stream) {
+    String host = address.ipAddress().isEmpty() ? address.host() : address.ipAddress();
+    InetAddress resolved;
+    try {
+      boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+      resolved = isLiteral ? findAddress(host) : hosts.resolve(host);
+    } catch (UnknownHostException e) {
+      stream.getLoop().execute(() -> stream.fail(new UnknownHostException("unknown host " + host)));
+      return;
+    }
     stream
         .getLoop()
         .execute(
             () -> {
-              if (socketAddress.isUnresolved()) {
-                stream.fail(new UnknownHostException("unknown host " + address.host()));
+              if (resolved == null) {
+                stream.failForDescriptor("cannot look up " + host + ": Too many open files");
                 return;
               }
               channel
-                  .connect(socketAddress)
+                  .connect(new InetSocketAddress(resolved, address.port()))
                   .addListener(
                       connection -> {
                         if (!connection.isSuccess()) {

@@ -17,6 +17,7 @@ final class NettyStream implements ByteStream {
   private final EventLoop loop;
   private final Supplier<String> remoteAddress;
   private String closeReason = "the peer closed the connection";
+  private boolean lacksDescriptor;
 
   /** {@code channel} must be registered. */
   NettyStream(Channel channel, Supplier<String> remoteAddress) {
@@ -67,6 +68,18 @@ final class NettyStream implements ByteStream {
       }
     }
     close();
+  }
+
+  /** Closes the channel, because this process lacks a further descriptor to connect it. */
+  void failForDescriptor(String reason) {
+    lacksDescriptor = true;
+    closeReason = reason;
+    close();
+  }
+
+  @Override
+  public boolean hasSocket() {
+    return !lacksDescriptor;
   }
 
   @Override

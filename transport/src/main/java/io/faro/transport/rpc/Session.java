@@ -154,6 +154,14 @@ public final class Session {
     CompletableFuture<Void> released = new CompletableFuture<>();
     connection.execute(
         () -> {
+          // A handler keeps its request until the response is sent, but not after an error. So the
+          // requests that a full queue refuses do not add up behind a slow link.
+          boolean keepsRequest = frame.kind() != Frame.ERROR;
+          if (!keepsRequest) {
+            unansweredCalls.remove(frame.requestId());
+            releaseMemory(requestBytes);
+          }
+          long heldBytes = CALL_BYTES + frame.header().length + (keepsRequest ? requestBytes : 0);
           Call<?, ?> call = unansweredCalls.get(frame.requestId());
           reserveMemory(frame.header().length);
           responses
@@ -162,7 +170,7 @@ public final class Session {
                   () -> {
                     unansweredCalls.remove(frame.requestId());
                     pendingCallCount--;
-                    releaseMemory(CALL_BYTES + requestBytes + frame.header().length);
+                    releaseMemory(heldBytes);
                     released.complete(null);
                     closeIfNoPendingCalls();
                   });

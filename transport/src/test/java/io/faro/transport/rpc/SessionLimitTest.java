@@ -3,6 +3,7 @@ package io.faro.transport.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.hamcrest.Matchers.equalTo;
 
 import com.google.protobuf.ByteString;
 import io.faro.core.Address;
@@ -17,6 +18,7 @@ import io.faro.transport.net.Tls;
 import io.faro.transport.proto.Challenge;
 import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ClusterMapResponse;
+import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.Hello;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.PushRequest;
@@ -47,6 +49,7 @@ class SessionLimitTest {
   private final NettyNetwork network = new NettyNetwork(2, Tls.DISABLED);
   private final KeyRing keyRing = KeyRing.generate(new Random(1));
   private final AtomicInteger heldCallCount = new AtomicInteger();
+  private final AtomicInteger refusedCallCount = new AtomicInteger();
   private final List<Socket> sockets = new ArrayList<>();
   private RpcServer server;
   private Address address;
@@ -58,6 +61,12 @@ class SessionLimitTest {
     RpcService service =
         new RpcService()
             .handle(Methods.LOCATE, call -> heldCallCount.incrementAndGet())
+            .handle(
+                Methods.FETCH,
+                call -> {
+                  call.fail(new IllegalArgumentException("refused"));
+                  refusedCallCount.incrementAndGet();
+                })
             .handle(Methods.GET_CLUSTER_MAP, call -> call.respond(response));
     server = new RpcServer(platform, network, () -> keyRing, service, 16 * MEBIBYTE);
     address = server.listen(new Address("127.0.0.1", 0));
@@ -126,6 +135,31 @@ class SessionLimitTest {
     await().atMost(TIMEOUT).until(() -> server.getSessionCount() == 0);
     assertThat(server.getMemory().getRefusalCount()).isPositive();
     assertServes(7);
+  }
+
+  @Test
+  void releasesARefusedRequestWhileItsErrorIsUnsent() throws IOException {
+    Socket socket = openSocket(7);
+    // These responses fill the socket buffers.
+    for (int id = 0; id < 6; id++) {
+      socket
+          .getOutputStream()
+          .write(
+              encode(new Frame(Frame.REQUEST, Methods.GET_CLUSTER_MAP.id(), id, new byte[0], 0)));
+    }
+    FetchRequest request = FetchRequest.newBuilder().setBlockIndex(newBytes(MEBIBYTE / 4)).build();
+
+    for (int count = 1; count <= 40; count++) {
+      socket
+          .getOutputStream()
+          .write(encode(Frame.of(Frame.REQUEST, Methods.FETCH.id(), 10 + count, request)));
+      await()
+          .atMost(TIMEOUT)
+          .pollInterval(Duration.ofMillis(1))
+          .untilAtomic(refusedCallCount, equalTo(count));
+    }
+
+    assertThat(server.getMemory().getRefusalCount()).isZero();
   }
 
   @Test

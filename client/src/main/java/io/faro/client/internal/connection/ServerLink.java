@@ -92,6 +92,10 @@ public final class ServerLink {
   private long evidenceNanos;
 
   private long slowReadNanos;
+  private boolean wasSilent;
+
+  /** When the server last answered a probe after a silence. */
+  private long recoveryNanos;
 
   ServerLink(ClientContext context, ServerTable table, RpcClient rpcClient, Member member) {
     this.context = context;
@@ -178,6 +182,11 @@ public final class ServerLink {
 
   public boolean isResponsive() {
     return !context.hasElapsed(calls.getLastResponseNanos(), RESPONSIVE_PERIOD);
+  }
+
+  /** Returns whether the server has only just answered after a silence. */
+  public boolean isRecovering() {
+    return !context.hasElapsed(recoveryNanos, RECHECK_TIMEOUT);
   }
 
   public boolean isSlowForReads() {
@@ -321,7 +330,7 @@ public final class ServerLink {
             // A failed probe would divert requests to spares, which need further sockets.
             context
                 .sockets()
-                .setLastFailure(String.valueOf(RpcException.from(failure).getMessage()));
+                .recordLinkFailure(String.valueOf(RpcException.from(failure).getMessage()));
             awaitSocket();
           } else {
             failProbe(RpcException.from(failure));
@@ -466,6 +475,7 @@ public final class ServerLink {
               "the address answers with server id " + opened.getServerId()));
       return;
     }
+    wasSilent |= isProbePending(PING_INTERVAL);
     connection = opened;
     context.sockets().addConnectedLink(this);
     relayedSilentIds = Set.of();
@@ -484,6 +494,10 @@ public final class ServerLink {
         notice -> {
           if (probeGeneration == generation) {
             lacksSocket = false;
+            if (wasSilent || isProbePending(RESPONSIVE_PERIOD)) {
+              wasSilent = false;
+              recoveryNanos = context.getNanos();
+            }
             setPhase(notice);
             finishProbe();
             notifyWatches();
@@ -554,6 +568,7 @@ public final class ServerLink {
   private void setState(State newState, String description) {
     lastProblem = description;
     if (newState == State.DOWN && isProbePending(RESPONSIVE_PERIOD)) {
+      wasSilent = true;
       table.recordTimeout();
     }
     if (newState != state) {

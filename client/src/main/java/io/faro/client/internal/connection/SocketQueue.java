@@ -95,8 +95,10 @@ public final class SocketQueue {
     scheduleStep();
   }
 
-  void setLastFailure(String message) {
+  /** Records the failure of a link, whose host lookup may be what lacked the descriptor. */
+  void recordLinkFailure(String message) {
     lastFailure = message;
+    recordFailure();
   }
 
   private void scheduleStep() {

@@ -104,9 +104,14 @@ final class CopySelector {
     return index;
   }
 
-  /** Returns whether the candidate at {@code index} can be sent a copy now. */
+  /**
+   * Returns whether the candidate at {@code index} can be sent a copy now. If a spare was silent
+   * too, the fleet or this client was slow, and the primaries are about to answer as well.
+   */
   boolean isReady(int index) {
-    return getLink(index).isWritable() && (!requiresAnswer || checkResponsive(index));
+    return getLink(index).isWritable()
+        && (index < candidates.getPrimaryCount() || !getLink(index).isRecovering())
+        && (!requiresAnswer || checkResponsive(index));
   }
 
   /**
