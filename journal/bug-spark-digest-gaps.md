@@ -12,8 +12,8 @@
 
 Rounding floats before hashing would tolerate reordered sums, but equates distinct values. [A fixed input order](bug-spark-input-order.md) keeps sums equal instead.
 
-A job does not identify its iterator, so the newest result that ended at a partition is continued. If a second iterator over the same RDD object was started after a change and
-waits at exactly the partition at which the first resumes, the error reaches the second one instead. Failing both would fail every rerun after an abandoned `take`.
+A job does not identify its iterator. The first version continued the newest result that had ended at a partition, so an old iterator passed if a new one waited at the same
+partition. A job must now match every iterator that waits there. An abandoned iterator cannot be told from a paused one, so after a change it fails later iterators over the same RDD object.
 
 **Tests.** `CoordinatorOutageIT`, `PickleHasherTest`, `PySparkIT` and `LineageRollbackIT.failsIteratorThatHasDeliveredOtherRecords`. `PySparkIT` required that lists and sums over
 randomly ordered input count as equal. They are other values, so it now reorders sets and dicts.

@@ -10,6 +10,7 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +136,36 @@ class BuiltInParityIT {
                         .collect())
                 .singleElement()
                 .matches(byteCount -> byteCount > 10_000_000));
+  }
+
+  /** A recomputed task must get the same input, even if it has less memory. */
+  @Test
+  void readOrderDoesNotDependOnTheSizeOfBatches() {
+    spark.runApplication(
+        Map.of(
+            "spark.sql.shuffle.partitions", "4000",
+            "spark.sql.adaptive.coalescePartitions.parallelismFirst", "false"),
+        (session, context) -> {
+          JavaRDD<Long> ids =
+              session
+                  .sql("SELECT /*+ REPARTITION(id) */ id FROM range(0, 1000, 1, 50)")
+                  .javaRDD()
+                  .map(row -> row.getLong(0));
+          assertThat(ids.getNumPartitions()).isOne();
+          JavaRDD<Integer> memoryHolder =
+              createIntegers(context, 1, 1)
+                  .mapPartitions(
+                      input -> {
+                        TaskMemory.holdAvailableBytes(TaskContext.get());
+                        return input;
+                      });
+          assertThat(
+                  memoryHolder
+                      .zipPartitions(
+                          ids, (Iterator<Integer> first, Iterator<Long> second) -> second)
+                      .collect())
+              .isEqualTo(ids.collect());
+        });
   }
 
   @Test

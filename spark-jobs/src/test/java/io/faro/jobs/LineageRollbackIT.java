@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -32,6 +31,7 @@ import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /** Everything that derives from a shuffle, when a loss changes that shuffle's records. */
@@ -132,6 +132,25 @@ class LineageRollbackIT {
   }
 
   @Test
+  void failsTheOlderOfTwoIteratorsAtTheSamePartition() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        1,
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          Iterator<Integer> older = ids.toLocalIterator();
+          older.next();
+          gate.pass();
+          ids.toLocalIterator().next();
+          assertThatThrownBy(() -> older.forEachRemaining(id -> {}))
+              .hasMessageContaining("is nondeterministic");
+          List<Integer> rerun = new ArrayList<>();
+          ids.map(id -> id).toLocalIterator().forEachRemaining(rerun::add);
+          assertAllIds(rerun);
+        });
+  }
+
+  @Test
   void keepsCheckpointAndRefusesToCombineItWithOtherRecords() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(
@@ -224,22 +243,38 @@ class LineageRollbackIT {
   }
 
   @Test
-  void acceptsHashTablesInAnotherOrder() throws Exception {
+  void acceptsHashTablesInAnotherOrder() {
+    recomputeHashTablesInAnotherOrder(RemoteSpark.JAVA);
+  }
+
+  @Test
+  @ExpectedToFail("Kryo's bytes do not show where the entries of a table begin")
+  void acceptsHashTablesInAnotherOrderWithKryo() {
+    recomputeHashTablesInAnotherOrder(RemoteSpark.KRYO);
+  }
+
+  /** The capacity changes the order of the keys, as another JVM does for enum keys. */
+  private void recomputeHashTablesInAnotherOrder(String serializer) {
     Gate gate = this.gate;
-    eraseServersDuring(
-        2,
+    spark.runApplication(
+        Map.of("spark.serializer", serializer),
         (session, context) -> {
-          JavaRDD<Integer> ids =
+          Iterator<Integer> iterator =
               createIntegers(context, ID_COUNT, 2)
                   .mapToPair(
                       id -> {
-                        Map<DayOfWeek, Integer> table = new HashMap<>(gate.isOpen() ? 4096 : 2);
-                        List.of(DayOfWeek.values()).forEach(day -> table.put(day, id));
+                        Map<Integer, Integer> table = new HashMap<>(gate.isOpen() ? 128 : 4);
+                        table.putAll(Map.of(1, id, 64, id));
                         return new Tuple2<>(id, table);
                       })
                   .partitionBy(new HashPartitioner(4))
-                  .keys();
-          assertAllIds(waitAfterReading(ids, gate).collect());
+                  .keys()
+                  .toLocalIterator();
+          List<Integer> ids = new ArrayList<>(List.of(iterator.next()));
+          gate.open();
+          context.sc().shuffleDriverComponents().removeShuffle(0, true);
+          iterator.forEachRemaining(ids::add);
+          assertAllIds(ids);
         });
   }
 

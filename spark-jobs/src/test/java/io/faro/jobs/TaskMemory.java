@@ -3,6 +3,7 @@ package io.faro.jobs;
 import org.apache.spark.TaskContext;
 import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryMode;
+import org.apache.spark.util.TaskCompletionListener;
 
 /** Competes for a task's execution memory, as a sort does. */
 final class TaskMemory extends MemoryConsumer {
@@ -16,6 +17,14 @@ final class TaskMemory extends MemoryConsumer {
     long byteCount = consumer.acquireMemory(1L << 40);
     consumer.freeMemory(byteCount);
     return byteCount;
+  }
+
+  /** Leaves no memory to other consumers until the task ends. */
+  static void holdAvailableBytes(TaskContext context) {
+    TaskMemory consumer = new TaskMemory(context);
+    long byteCount = consumer.acquireMemory(1L << 40);
+    context.addTaskCompletionListener(
+        (TaskCompletionListener) ignored -> consumer.freeMemory(byteCount));
   }
 
   @Override

@@ -6,7 +6,11 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ResultStage;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +24,17 @@ final class ResultSequences {
   /** Every {@code take} leaves a sequence that no job continues. */
   private static final int MAX_SEQUENCES_PER_CURSOR = 1024;
 
+  /** The call sites of the actions that, unlike an iterator, never pause between their jobs. */
+  private static final Pattern TAKE_CALL_SITE =
+      Pattern.compile("(take|takeAsync|first|isEmpty) at ");
+
   /** The jobs of one result, all of whose partitions must have the same version. */
   static final class Sequence {
     private @Nullable ContentChange deliveredVersion;
+    private boolean lastJobDelivered;
+
+    /** The versions of the other iterators to which the last job may belong. */
+    private Set<ContentChange> ambiguousVersions = Set.of();
 
     /** Throws if partitions of another version have been delivered. */
     void checkVersion(ContentChange version) {
@@ -32,16 +44,25 @@ final class ResultSequences {
                 .describeConflict(
                     "finished tasks of this job or iterator have read", "Run the job again"));
       }
+      for (ContentChange other : ambiguousVersions) {
+        if (!other.equals(version)) {
+          throw new ContentConflictException(
+              ContentChange.selectLatest(version, other)
+                  .describeConflict(
+                      "an unfinished iterator over this RDD has read", "Create the RDD again"));
+        }
+      }
     }
 
     void recordResult(ContentChange version) {
       checkVersion(version);
       deliveredVersion = version;
+      lastJobDelivered = true;
     }
   }
 
   /** The partition at which the next job of a sequence starts. */
-  private record Cursor(int partition, boolean ascending) {}
+  private record Cursor(int partition, boolean ascending, boolean isTake) {}
 
   private final Map<RDD<?>, Map<Cursor, Deque<Sequence>>> sequencesByRdd = new WeakHashMap<>();
 
@@ -54,17 +75,19 @@ final class ResultSequences {
     }
     Map<Cursor, Deque<Sequence>> sequences =
         sequencesByRdd.computeIfAbsent(stage.rdd(), ignored -> new HashMap<>());
+    boolean isTake = TAKE_CALL_SITE.matcher(stage.name()).lookingAt();
+    Cursor descendingCursor = new Cursor(range.getMax(), false, isTake);
     boolean ascending = true;
     Sequence sequence =
-        range.getMin() == 0 && !sequences.containsKey(new Cursor(range.getMax(), false))
+        range.getMin() == 0 && !sequences.containsKey(descendingCursor)
             ? new Sequence()
-            : removeNewest(sequences, new Cursor(range.getMin(), true));
+            : continueSequence(sequences, new Cursor(range.getMin(), true, isTake));
     if (sequence == null) {
       ascending = false;
       sequence =
           range.getMax() == lastPartition
               ? new Sequence()
-              : removeNewest(sequences, new Cursor(range.getMax(), false));
+              : continueSequence(sequences, descendingCursor);
     }
     if (sequence == null) {
       return new Sequence();
@@ -73,7 +96,7 @@ final class ResultSequences {
     if (nextPartition >= 0 && nextPartition <= lastPartition) {
       Deque<Sequence> waiting =
           sequences.computeIfAbsent(
-              new Cursor(nextPartition, ascending), ignored -> new ArrayDeque<>());
+              new Cursor(nextPartition, ascending, isTake), ignored -> new ArrayDeque<>());
       waiting.push(sequence);
       if (waiting.size() > MAX_SEQUENCES_PER_CURSOR) {
         waiting.removeLast();
@@ -82,15 +105,23 @@ final class ResultSequences {
     return sequence;
   }
 
-  private static @Nullable Sequence removeNewest(
+  /** A job does not identify its iterator, so it must match all that wait at {@code cursor}. */
+  private static @Nullable Sequence continueSequence(
       Map<Cursor, Deque<Sequence>> sequences, Cursor cursor) {
     Deque<Sequence> waiting = sequences.get(cursor);
     if (waiting == null) {
       return null;
     }
-    if (waiting.size() == 1) {
+    Sequence newest = waiting.pop();
+    if (waiting.isEmpty()) {
       sequences.remove(cursor);
     }
-    return waiting.pop();
+    newest.lastJobDelivered = false;
+    newest.ambiguousVersions =
+        waiting.stream()
+            .filter(other -> other.lastJobDelivered && !cursor.isTake())
+            .map(other -> Objects.requireNonNull(other.deliveredVersion))
+            .collect(Collectors.toSet());
+    return newest;
   }
 }

@@ -11,6 +11,7 @@ import io.faro.spark.shuffle.ReadRange;
 import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import org.apache.spark.TaskContext;
 import org.apache.spark.shuffle.ShuffleReadMetricsReporter;
@@ -46,9 +47,12 @@ final class BlockInput extends InputStream {
   private final ShuffleReadMetricsReporter metrics;
   private final IndexMemory memory;
   private final PartitionLayout layout;
-  private final int endPartition;
+
+  /** In stored order, so that the order of the records does not depend on the size of batches. */
+  private final int[] partitions;
+
   private final byte[] singleByte = new byte[1];
-  private int nextPartition;
+  private int nextIndex;
   private volatile @Nullable Batch batch;
 
   /** Null once the input is closed. */
@@ -65,18 +69,18 @@ final class BlockInput extends InputStream {
     this.metrics = metrics;
     this.memory = new IndexMemory(context.taskMemoryManager());
     this.layout = new PartitionLayout(shuffle.handle().dependency().partitioner().numPartitions());
-    this.nextPartition = range.startPartition();
-    this.endPartition = range.endPartition();
+    this.partitions = layout.listInStoredOrder(range.startPartition(), range.endPartition());
   }
 
   /** Ends the current batch, and starts to prefetch the next one if there is one. */
   synchronized void openNextBatch() {
     closeBatch();
     MapOutputs current = outputs;
-    if (current != null && nextPartition < endPartition) {
-      int start = nextPartition;
-      nextPartition += memory.reservePartitions(endPartition - start, current.getMapCount());
-      ReadRequest request = current.createRequest(layout, start, nextPartition);
+    if (current != null && nextIndex < partitions.length) {
+      int start = nextIndex;
+      nextIndex += memory.reservePartitions(partitions.length - start, current.getMapCount());
+      ReadRequest request =
+          current.createRequest(layout, Arrays.copyOfRange(partitions, start, nextIndex));
       batch =
           new Batch(
               new BlockingReader(

@@ -56,12 +56,12 @@ public final class MapOutputs {
     return statuses.length;
   }
 
-  ReadRequest createRequest(PartitionLayout layout, int startPartition, int endPartition) {
+  ReadRequest createRequest(PartitionLayout layout, int[] partitions) {
     // In the order of the maps, a recomputed task gets the same input, and computes the same sums.
     ReadRequest.Builder request = ReadRequest.newBuilder().keepAttemptOrder();
     for (MapStatus status : statuses) {
       int hint = MapLocations.getLocationHint(status.location());
-      for (int partition = startPartition; partition < endPartition; partition++) {
+      for (int partition : partitions) {
         if (status.getSizeForBlock(partition) != 0) {
           request.addStream(status.mapId(), hint, layout.toStoredPartition(partition));
         }

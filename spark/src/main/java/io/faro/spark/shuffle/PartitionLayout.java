@@ -34,6 +34,15 @@ public record PartitionLayout(int partitionCount) {
         .orElseThrow();
   }
 
+  /** Returns a half-open range of Spark's partitions, sorted by their stored numbers. */
+  public int[] listInStoredOrder(int startPartition, int endPartition) {
+    return IntStream.range(startPartition, endPartition)
+        .mapToLong(partition -> (long) toStoredPartition(partition) << Integer.SIZE | partition)
+        .sorted()
+        .mapToInt(key -> (int) key)
+        .toArray();
+  }
+
   /** Returns the stored partition of each of Spark's partitions. */
   public int[] listStoredPartitions() {
     return IntStream.range(0, partitionCount).map(this::toStoredPartition).toArray();
