@@ -6,6 +6,8 @@
 
 **Fix.** Without a lock, `release` verifies the named servers, and fails for a dead one. A wait for a restart fails when the lock ends before another incarnation registers.
 
+A second tester, a model, showed that a polling `release` acted on the lock of the server's next holder. A repeated request now concerns only a lock that is already releasing.
+
 **Test.** `MaintenanceLocksTest.expiredLockDoesNotCountAsReleased`, `MaintenanceIT.expiredLockIsNotARestart`.
 
 **Cost.** `release --lock` and `release --after-restart` exit with 1 if the lock had ended before they started. A leader of 0.2.0 still answers "released" if the lock expires during the verification.

@@ -6,6 +6,8 @@
 
 **Fix.** "Drained" is now a fact about the current incarnation. A caller that has stopped nothing sets `drain_restarted`, which moves the lock to it: `acquire` after its first request, and `run` always. Any other renewal fails, because moving the lock would drain a server whose maintenance has just finished. `run` waits for another incarnation than the drained one. The commands also check the status, for coordinators of earlier versions.
 
+A second tester, a model, showed that a repeated run waited for its own lock of a later wave. Locked waves now go first.
+
 **Test.** `MaintenanceLocksTest.restartedServerIsNotReportedAsDrained`, `serverThatCrashesDuringItsDrainDrainsAgain`, `MaintenanceIT.repeatedRunDrainsAndAwaitsTheCurrentProcess`.
 
 **Cost.** One additive field. A renewal after the restart exits with 1 instead of 0.

@@ -6,6 +6,8 @@
 
 **Fix.** A version that has served is abandoned only if the coordinators answer that it is not the finalized one. Whether it has served is in the file `served-version`, so a reboot does not forget it. Never abandoning such a version was rejected: one that crashes a second after it is ready cannot receive a rollback order.
 
+A second tester, a model, broke the first version: its request timed out after 2 s, before the client had given up a silent first coordinator. The timeout now allows for a silent minority.
+
 **Test.** `UpgradeIT.crashesUndoAnUpgradeButNeitherARollbackNorFinalize`, `VersionSelectorTest`.
 
 **Cost.** One request after the third crash. Without an answer the version stays, so a sole coordinator that serves and then keeps crashing needs `target-version` by hand. Supervisors get the fix only when their service restarts.

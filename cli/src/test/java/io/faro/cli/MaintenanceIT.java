@@ -12,10 +12,12 @@ import io.faro.cli.support.CommandResult;
 import io.faro.cli.support.TestApplication;
 import io.faro.testing.support.Processes;
 import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -45,7 +47,7 @@ class MaintenanceIT {
   @Test
   void expiredLockIsNotARestart() throws IOException {
     runAdmin(cluster, "maintenance run server-1 --ttl 2s --command true")
-        .assertFailure(1, "'server-1' did not return from a restart");
+        .assertFailure(1, "'server-1' did not return before its lock expired");
     runAdmin(cluster, "maintenance release server-1 --after-restart").assertFailure(1, "expired");
     runAdmin(cluster, "maintenance release --lock lock-1").assertFailure(1, "expired");
 
@@ -75,6 +77,22 @@ class MaintenanceIT {
     assertThat(ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip())))
         .as("the background child, which run does not wait for")
         .hasValueSatisfying(child -> assertThat(child.destroy()).isTrue());
+  }
+
+  @Test
+  void repeatedRunStartsWithTheWaveThatFailed() throws Exception {
+    String lastName =
+        cluster.getAdminClient().getStatus().getServersList().stream()
+            .max(Comparator.comparing(ServerStatus::getDomain))
+            .orElseThrow()
+            .getName();
+    runAdmin(cluster, "maintenance run " + lastName + " --ttl 1h --command false")
+        .assertFailure(1, "code 1");
+
+    runAdmin(cluster, "maintenance run --timeout 1m --command " + writeScript(STOP_SERVERS))
+        .assertSuccess();
+
+    assertThat(cluster.getServers()).extracting(LocalNode::getStartCount).containsOnly(2);
   }
 
   @Test

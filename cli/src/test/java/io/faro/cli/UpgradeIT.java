@@ -15,6 +15,8 @@ import io.faro.core.Version;
 import io.faro.testing.support.Processes;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ServerStatus;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -162,6 +164,21 @@ class UpgradeIT {
       runAdmin(cluster, upgrade).assertSuccess();
       runAdmin(cluster, "upgrade finalize").assertSuccess();
       assertThat(crashServerThreeTimes(cluster)).containsExactly(NEW);
+    }
+  }
+
+  @Test
+  void crashesUndoAnUpgradeAlthoughTheFirstCoordinatorIsSilent() throws Exception {
+    try (LocalCluster cluster =
+            LocalCluster.start(Clusters.createSpec(directory).serverCount(1).build());
+        ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      runAdmin(cluster, "upgrade start --target-version " + NEW + " --wait").assertSuccess();
+      String coordinators = cluster.getClientProperties().get("coordinators");
+      LocalNode server = cluster.getServers().get(0);
+      server.setOption("coordinators", "127.0.0.1:" + silent.getLocalPort() + "," + coordinators);
+
+      assertThat(crashServerThreeTimes(cluster)).containsExactly(OLD);
     }
   }
 

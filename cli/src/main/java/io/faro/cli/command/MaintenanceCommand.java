@@ -16,6 +16,7 @@ import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,7 +99,7 @@ final class MaintenanceCommand {
       if (lock.isEmpty() && !newIncarnation) {
         throw new CommandFailure(
             EXIT_FAILED,
-            "server '%s' did not return from a restart while a lock held it; the lock has expired or was released"
+            "server '%s' did not return before its lock expired or was released, so no restart is confirmed; 'faro maintenance release' without --after-restart verifies it"
                 .formatted(server.getName()));
       }
       // Coordinators before 0.2.1 list no restarted servers, but end their maintenance status.
@@ -129,14 +130,15 @@ final class MaintenanceCommand {
     /** Waits until {@code servers} have passed the verification, even if their lock ends first. */
     ReleaseLockResponse release(String lockId, List<String> servers, boolean force)
         throws InterruptedException {
-      ReleaseLockRequest request =
-          ReleaseLockRequest.newBuilder()
-              .setLockId(lockId)
-              .addAllServers(servers)
-              .setForce(force)
-              .build();
+      ReleaseLockRequest.Builder request =
+          ReleaseLockRequest.newBuilder().setLockId(lockId).addAllServers(servers).setForce(force);
       return Polling.pollUntil(
-          () -> connection.call(AdminMethods.RELEASE_LOCK, request),
+          () -> {
+            ReleaseLockResponse response =
+                connection.call(AdminMethods.RELEASE_LOCK, request.build());
+            request.setRepeated(true);
+            return response;
+          },
           ReleaseLockResponse::getReleased,
           ReleaseLockResponse::getWaitingReason,
           timeout,
@@ -256,7 +258,8 @@ final class MaintenanceCommand {
     }
     List<ServerStatus> selected =
         locks.connection.getServers(Objects.requireNonNullElse(servers, List.of()));
-    List<List<String>> waves = planWaves(selected, waveSize);
+    List<List<String>> waves =
+        planWaves(selected, waveSize, locks.connection.getClient().getStatus().getLocksList());
     waves.forEach(RestartCommand::checkArguments);
     List<String> restarted = new ArrayList<>();
     for (int index = 0; index < waves.size(); index++) {
@@ -298,9 +301,14 @@ final class MaintenanceCommand {
         && server.getStatus() != MemberStatus.MEMBER_STATUS_DECOMMISSIONING;
   }
 
-  private static List<List<String>> planWaves(List<ServerStatus> servers, int waveSize) {
+  /** Locked waves go first, because the lock of a failed run admits no other domain. */
+  private static List<List<String>> planWaves(
+      List<ServerStatus> servers, int waveSize, List<MaintenanceLockStatus> locks) {
     List<ServerStatus> eligible = servers.stream().filter(MaintenanceCommand::isEligible).toList();
+    List<Integer> lockedIds =
+        locks.stream().flatMap(lock -> lock.getServerIdsList().stream()).toList();
     return Waves.planWaves(eligible, ServerStatus::getDomain, waveSize).stream()
+        .sorted(Comparator.comparing(wave -> !lockedIds.contains(wave.get(0).getServerId())))
         .map(wave -> wave.stream().map(ServerStatus::getName).toList())
         .toList();
   }

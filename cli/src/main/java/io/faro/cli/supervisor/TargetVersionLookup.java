@@ -3,6 +3,7 @@ package io.faro.cli.supervisor;
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.core.Address;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;
 import io.faro.server.ServerOptions;
@@ -16,6 +17,7 @@ import io.faro.transport.net.TlsOptions;
 import io.faro.transport.proto.TargetVersionRequest;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
@@ -80,13 +82,17 @@ final class TargetVersionLookup {
                           ? ServerOptions.CLUSTER_KEY_FILE
                           : CoordinatorOptions.CLUSTER_KEY_FILE))
               .issue(Principal.of(role));
+      List<Address> coordinators =
+          configuration.get(server ? ServerOptions.COORDINATORS : CoordinatorOptions.COORDINATORS);
+      // Each member of a silent minority delays the call.
+      Duration timeout =
+          TIMEOUT.plus(RpcConnection.SILENCE_TIMEOUT.multipliedBy(coordinators.size() / 2));
       try (AdminClient client =
           new AdminClient(
-              configuration.get(
-                  server ? ServerOptions.COORDINATORS : CoordinatorOptions.COORDINATORS),
+              coordinators,
               () -> credential,
               Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)),
-              TIMEOUT)) {
+              timeout)) {
         return Optional.of(request.apply(client, configuration));
       }
     } catch (IllegalArgumentException | RpcException e) {

@@ -357,12 +357,13 @@ public final class MaintenanceLocks {
 
   private @Nullable LockRecord findLockToRelease(ReleaseLockRequest request) {
     if (!request.getLockId().isEmpty()) {
-      return state.findLock(request.getLockId());
+      LockRecord lock = state.findLock(request.getLockId());
+      return lock != null && mayRelease(request, lock) ? lock : null;
     }
     List<LockRecord> locks =
         resolveServersOfOneDomain(request.getServersList()).stream()
             .map(server -> state.findLockOfServer(Membership.getId(server)))
-            .filter(Objects::nonNull)
+            .filter(lock -> lock != null && mayRelease(request, lock))
             .distinct()
             .toList();
     if (locks.size() > 1) {
@@ -371,6 +372,10 @@ public final class MaintenanceLocks {
               + locks.stream().map(LockRecord::getLockId).toList());
     }
     return locks.isEmpty() ? null : locks.get(0);
+  }
+
+  private static boolean mayRelease(ReleaseLockRequest request, LockRecord lock) {
+    return !request.getRepeated() || lock.getReleasing();
   }
 
   private List<ServerRecord> resolveServersOfOneDomain(List<String> names) {

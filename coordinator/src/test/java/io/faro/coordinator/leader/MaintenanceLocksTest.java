@@ -177,6 +177,21 @@ class MaintenanceLocksTest {
     assertThat(acquire("s1").getWaitingReason()).contains("'s6' of domain 5 is restarting");
   }
 
+  @Test
+  void repeatedReleaseLeavesTheLockOfTheNextHolder() {
+    acquire("s1");
+    release("s1");
+    cluster.runSeconds(3);
+    String lockId = acquire("s1").getLock().getLockId();
+    ReleaseLockRequest.Builder poll =
+        ReleaseLockRequest.newBuilder().addServers("s1").setRepeated(true);
+
+    cluster.call(leader -> leader.locks.releaseLock(poll.build()));
+    cluster.call(leader -> leader.locks.releaseLock(poll.setLockId(lockId).build()));
+
+    assertThat(cluster.getStatus().getLocks(0).getReleasing()).isFalse();
+  }
+
   private AcquireLockResponse acquire(String... names) {
     return cluster.call(
         leader ->
