@@ -96,7 +96,7 @@ class FileDescriptorExhaustionIT {
       for (LocalNode server : servers) {
         awaitLogMessage(server, "accept.*" + CAUSE);
       }
-      awaitLogMessage(servers.get(0), "segment: " + CAUSE);
+      awaitLogMessage(servers.get(0), "Cannot write .*segment: .*" + CAUSE);
       assertThat(read).isNotDone();
       restoreDescriptors(servers);
 

@@ -118,6 +118,24 @@ class DiskReplacementTest extends StoreFixture {
   }
 
   @Test
+  void recoversADrainedDiskThatTookWritesWithoutKnowingOfItsDrain() throws IOException {
+    open();
+    files.setFault(firstDisk, Fault.WRITES_FAIL);
+    drainFirstDisk();
+    stop(5);
+    files.clearFaults();
+    Path device = unmount(secondDisk);
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 20);
+    stop(6);
+    mount(device, secondDisk);
+
+    open();
+
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
   void refusesAnotherServersDiskAtADrainedPath() throws IOException {
     Path foreign = createForeignDisk();
     open();

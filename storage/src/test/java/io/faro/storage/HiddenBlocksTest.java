@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -159,6 +160,41 @@ class HiddenBlocksTest extends StoreFixture {
 
     assertThat(open().recoveredIncarnation()).isZero();
     assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void aSegmentThatIsFirstScannedAtAPlannedRestartStartsARepair() {
+    List<Block> expected = fillStore();
+    crash();
+    files.setFault(firstDisk, Fault.SEGMENT_READS_FAIL);
+    open();
+    stop(6);
+    files.clearFaults();
+
+    assertThat(open().recoveredIncarnation()).isZero();
+    assertThat(Set.copyOf(readAll(SHUFFLE))).isEqualTo(Set.copyOf(expected));
+  }
+
+  @Test
+  void theLastBatchOfAnEndedApplicationStartsNoRepair() {
+    open();
+    appendAttempts(SHUFFLE, 0, 1);
+    CompletableFuture<Void> syncing = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    files.syncObserver =
+        () -> {
+          if (syncing.complete(null)) {
+            released.join();
+          }
+        };
+    CompletableFuture<Void> stopped = store.stop(5);
+    syncing.join();
+
+    store.deleteApplication(SHUFFLE.applicationId());
+    stopped.whenComplete((ignored, failure) -> released.complete(null)).join();
+    crash();
+
+    assertThat(open().recoveredIncarnation()).isEqualTo(5);
   }
 
   private List<Block> fillStore() {

@@ -444,13 +444,12 @@ public final class DiskSet {
       throw new StorageException(
           "a server without an identity needs all its data directories: " + problems);
     }
-    for (Disk disk : List.copyOf(disks)) {
-      if (disk.identified && disk.drainState == DrainState.DISCARDED) {
-        disk.drainState = DrainState.DRAINING;
-      } else if (disk.added && (disk.id == 0 || !disk.drainState.mayHaveBlocks())) {
-        remove(disk);
-      }
-    }
+    inspections.stream()
+        .filter(DiskSet::needsAnotherDrain)
+        .forEach(inspection -> inspection.disk().drainState = DrainState.DRAINING);
+    List.copyOf(disks).stream()
+        .filter(disk -> disk.added && (disk.id == 0 || !disk.drainState.mayHaveBlocks()))
+        .forEach(this::remove);
     for (DiskEntry entry : unassignedEntries) {
       listAbsentDisk(entry);
       problems.add(
@@ -460,6 +459,23 @@ public final class DiskSet {
     return disks.stream()
         .filter(disk -> disk.identified && disk.drainState != DrainState.DRAINED)
         .toList();
+  }
+
+  /**
+   * Returns whether a disk that is listed as discarded or drained may have blocks. One that has not
+   * recorded its own drain may have taken writes since, while the disks that did were absent.
+   */
+  private static boolean needsAnotherDrain(Inspection inspection) {
+    Disk disk = inspection.disk();
+    IdentityFile file = inspection.identity();
+    boolean confirmed =
+        file != null
+            && file.disks().stream()
+                .anyMatch(
+                    entry -> entry.diskId() == disk.id && entry.drainState() == DrainState.DRAINED);
+    return disk.identified
+        && (disk.drainState == DrainState.DISCARDED
+            || (disk.drainState == DrainState.DRAINED && inspection.hasSegments() && !confirmed));
   }
 
   /**

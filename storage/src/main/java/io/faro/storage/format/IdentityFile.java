@@ -23,7 +23,7 @@ public record IdentityFile(
     DISCARDED(1),
     /** It takes no writes, and may have the only copy of a block. */
     DRAINING(2),
-    /** Every block has been moved. Any segment that remains is outdated. */
+    /** Every block has been moved. A failed disk may keep outdated segments. */
     DRAINED(3);
 
     private final int code;

@@ -73,16 +73,14 @@ public final class Recovery {
     }
     found.forEach(recovery -> recovery.disk.attached = true);
     long checkpointedIncarnation = getStoppedIncarnation(found);
-    RunInstaller.Result installed =
+    long blockCount =
         new RunInstaller(catalog, segments).installAtStart(found, checkpointedIncarnation != 0);
-    long blockCount = installed.blockCount();
     long storedBytes = catalog.getStoredBytes();
     ServerIdentity identity = disks.getIdentity();
     Map<Path, Path> mountPoints = new TreeMap<>();
     disks.getDisks().forEach(disk -> mountPoints.put(disk.directory, disk.getMountPoint()));
     List.copyOf(disks.getDisks()).stream().filter(disk -> !disk.attached).forEach(disks::release);
-    // Repair has not seen the runs that were hidden from the process that stopped.
-    long stoppedIncarnation = installed.hasUnlistedRun() ? 0 : checkpointedIncarnation;
+    long stoppedIncarnation = hasReturnedDisk(found) ? 0 : checkpointedIncarnation;
     CompletableFuture<Boolean> restored = handoff.restore(stoppedIncarnation);
     // A store whose disks are all full or read-only still starts, and serves reads.
     return disks
@@ -147,5 +145,16 @@ public final class Recovery {
             .map(recovery -> recovery.disk.id)
             .toList();
     return completeDiskIds.containsAll(newest.diskIds()) ? newest.stoppedIncarnation() : 0;
+  }
+
+  /**
+   * Returns whether a disk has runs that the process which stopped, and its repair, did not see.
+   */
+  private static boolean hasReturnedDisk(List<DiskRecovery> found) {
+    List<Long> checkpointedIds = findNewestCheckpoint(found).diskIds();
+    return found.stream()
+        .anyMatch(
+            recovery ->
+                recovery.disk.storedBytes > 0 && !checkpointedIds.contains(recovery.disk.id));
   }
 }

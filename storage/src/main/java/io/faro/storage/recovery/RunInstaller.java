@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * and readers discard the duplicate blocks.
  */
 final class RunInstaller {
-  /** {@code hasUnlistedRun} is whether the newest checkpoint lacks an installed run. */
-  record Result(long blockCount, boolean hasUnlistedRun) {}
-
   private final Catalog catalog;
   private final SegmentTable segments;
   private final Set<RunAddress> damagedRuns = new HashSet<>();
@@ -38,8 +35,11 @@ final class RunInstaller {
     this.segments = segments;
   }
 
-  /** With {@code stopped}, the newest checkpoint is the last state of a planned stop. */
-  Result installAtStart(List<DiskRecovery> found, boolean stopped) {
+  /**
+   * With {@code stopped}, the newest checkpoint is the last state of a planned stop. Returns the
+   * block count.
+   */
+  long installAtStart(List<DiskRecovery> found, boolean stopped) {
     List<FoundRun> runs = new ArrayList<>();
     long newestSequence = 0;
     for (DiskRecovery recovery : found) {
@@ -55,7 +55,6 @@ final class RunInstaller {
       catalog.reserveRunId(runs.get(runs.size() - 1).runId());
     }
     long blockCount = 0;
-    boolean hasUnlistedRun = false;
     FoundRun first = null;
     for (FoundRun run : runs) {
       boolean duplicateId = first != null && first.runId() == run.runId();
@@ -67,10 +66,9 @@ final class RunInstaller {
       installRun(run, duplicateId ? catalog.allocateRunId() : run.runId());
       first = duplicateId ? first : run;
       blockCount += run.stored().descriptor().summary().blockCount();
-      hasUnlistedRun |= run.checkpointSequence() != newestSequence;
     }
     found.forEach(RunInstaller::finishSegments);
-    return new Result(blockCount, hasUnlistedRun);
+    return blockCount;
   }
 
   /**

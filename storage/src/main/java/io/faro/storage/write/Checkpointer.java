@@ -118,7 +118,11 @@ public final class Checkpointer {
                       if (resumeCount != expectedResumeCount) {
                         throw new StorageException("the store resumed before it had stopped");
                       }
-                      return tryWrite(incarnation);
+                      // The next start may find runs there, which repair must then check.
+                      boolean unscanned =
+                          disks.getDisks().stream()
+                              .anyMatch(disk -> disk.unscannedSegmentCount > 0);
+                      return tryWrite(unscanned ? 0 : incarnation);
                     }));
   }
 
