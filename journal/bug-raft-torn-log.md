@@ -15,6 +15,8 @@ So zeros before a valid entry count as torn only in a group with peers, which re
 Two leads were also true. Ratis renames `raft-meta` without syncing its directory, so `RaftRpc` now syncs it before a vote is requested or granted. And a log without a configuration made the
 coordinator delete its identity, which `recover` needs; it now stays until a leader replaces it. A tester also found that `recover`, run as root, left an identity that the service could not read. It now keeps the owner.
 
+The first version of the fix failed on an unreadable `raft-meta.conf`, which it reads to count the peers and which Ratis ignores. A tester found that, and it now counts as no peers.
+
 **Tests.** `DamagedStorageTest`, `DurableVoteTest`, `GroupBootstrapTest.recoveryByRootKeepsTheOwnerOfTheIdentity` and `CoordinatorGroupIT.logWithoutAConfigurationCanStillBeRecovered`.
 No test cuts the power between the added syncs.
 

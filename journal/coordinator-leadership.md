@@ -68,4 +68,4 @@ answer can then be 0.7 s old. The simulation keeps a deposed leader's lease for 
 ## Not changed
 
 Ratis 3.2.2 does not restart the thread that replicates to one follower after an exception (RATIS-2499), and handles that
-exception itself. That follower then gets no entries until the next election. It was not observed.
+exception itself. That follower then gets no entries until the next election. It was observed later, and Ratis 3.3.0 fixes it (`bug-former-leader-never-catches-up.md`).

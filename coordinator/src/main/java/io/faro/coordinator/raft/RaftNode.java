@@ -15,6 +15,7 @@ import io.faro.core.Version;
 import io.faro.core.config.ConfigurationException;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
+import io.faro.transport.Methods;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.Call;
@@ -30,14 +31,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -81,6 +85,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   /** The coordinators that have polled this one in up to the last 10 s. */
   private final Set<String> requesterAddresses = new HashSet<>();
 
+  private final CutOffDetector cutOffDetector = new CutOffDetector();
+  private volatile LongSupplier heartbeatCount = () -> 0;
   private volatile boolean lagging;
   private volatile boolean removed;
   private volatile @Nullable RaftMember member;
@@ -116,6 +122,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   /** Reads the log, and adds the procedures between coordinators to {@code service}. */
   public synchronized void start(RpcService service) throws IOException {
+    heartbeatCount = () -> service.getRequestCounts().getOrDefault(Methods.HEARTBEAT.name(), 0L);
     Optional<PeerIdentity> identity = directory.readIdentity();
     if (identity.isPresent()) {
       startExistingMember(identity.get());
@@ -312,6 +319,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     if (!current.getInfo().isAlive()) {
       return;
     }
+    handOverIfCutOff(current);
     long lastIndex = current.getPosition().getLastLogIndex();
     boolean behind = leader.isPresent() && lastIndex < leader.get().getPosition().getLastLogIndex();
     lagging =
@@ -325,6 +333,24 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
               .orElseGet(current::listVoterAddresses));
     } else if (initialStateStored && current.getStateMachine().hasCluster()) {
       discardInitialState(current.getIdentity());
+    }
+  }
+
+  private void handOverIfCutOff(RaftMember current) {
+    Map<String, Long> countsByAddress = new TreeMap<>();
+    for (String address : current.listVoterAddresses()) {
+      countsByAddress.put(
+          address, monitor.getObservation(address).getLastResponse().getHeartbeatCount());
+    }
+    List<String> targets =
+        cutOffDetector.pollBetterLeaders(
+            getLeaderTerm() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(heartbeatCount.getAsLong()),
+            countsByAddress);
+    if (!targets.isEmpty()) {
+      LOG.warn("The servers reach {}, and not this leader", targets);
+      groupManager.requestLeadershipTransfer(targets.get(0));
     }
   }
 
@@ -370,7 +396,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     if (requesterAddresses.size() < MAX_REQUESTER_ADDRESSES) {
       requesterAddresses.add(Address.parse(request.getRequesterAddress()).toString());
     }
-    PeerState.Builder state = describeSelf().toBuilder();
+    PeerState.Builder state =
+        describeSelf().toBuilder().setHeartbeatCount(heartbeatCount.getAsLong());
     monitor
         .getObservation(request.getRequesterAddress())
         .findWitnessedPosition(platform.getNanoTime())

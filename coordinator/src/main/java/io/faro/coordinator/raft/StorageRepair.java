@@ -102,11 +102,19 @@ final class StorageRepair {
   }
 
   /** Ratis writes this file once it has applied a configuration; a joining member lacks it. */
-  private boolean hasPeers() throws IOException {
+  private boolean hasPeers() {
     Path file = logDirectory.resolve("raft-meta.conf");
-    return Files.notExists(file)
-        || LogEntryProto.parseFrom(Files.readAllBytes(file)).getConfigurationEntry().getPeersCount()
-            > 1;
+    try {
+      return Files.notExists(file)
+          || LogEntryProto.parseFrom(Files.readAllBytes(file))
+                  .getConfigurationEntry()
+                  .getPeersCount()
+              > 1;
+    } catch (IOException e) {
+      // Ratis ignores an unreadable file, and finds the configuration in the log.
+      LOG.warn("Cannot read {}: {}", file, e.toString());
+      return false;
+    }
   }
 
   private static long parseFirstIndex(Path segment) {

@@ -150,6 +150,14 @@ class DamagedStorageTest {
   }
 
   @Test
+  void unreadableConfigurationFileIsIgnored() throws Exception {
+    appendBatches(3);
+    Files.write(findFile("raft-meta\\.conf"), new byte[] {12});
+
+    assertThat(appendBatches(1)).isEqualTo(4);
+  }
+
+  @Test
   void otherUsersCannotReadTheLog() throws Exception {
     appendBatches(1);
     Path raftDirectory = findFile("raft-[0-9a-f]{16}");
