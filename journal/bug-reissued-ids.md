@@ -11,12 +11,12 @@ The skipped range is recorded as unknown, so a lost application in it is adopted
 **Server ids** cannot do the same. Every lease carries an array indexed by them, and coordinators of 0.2.0 refuse ids above 1,000,000. A million ids cannot follow a clock for years and also
 admit 400 servers in a second, and random ones would repeat in 15% of the cases in which 400 were lost and 400 added. So the evidence comes from the servers:
 heartbeats carry the highest id in the sender's map, and a new leader issues none for 3 s, or for up to 10 s while a known server has not reconnected. The first leader of a cluster does not wait.
-The gap that `recover` leaves now varies between 1,024 and 5,116.
+A leader that hears no server leaves a gap, as `recover` does. That gap now varies between 1,024 and 5,116, so that two of them rarely end at the same id.
 
-**Still open.** If no running server knows a lost server id, and `recover` was not run, a new server can get it. Its first owner is then refused with an error, and its blocks are
+**Still open.** If servers run and none of them knows a lost server id, and `recover` was not run, a new server can get it. A gap in every term would grow each lease without bound. The first owner of the id is then refused with an error, and its blocks are
 out of reach. Waiting without a bound would not close this, because the servers in an old log need not be those that know the id.
 Giving the first owner a new id would, but it has to rewrite the identity of every disk atomically. That was not tried.
 
-**Tests.** `RolledBackLogTest`, with `serverIdIsNotIssuedAgainIfNoRunningServerKnowsIt` expected to fail. `ClusterBindingTest` needs equal ids in two clusters, so it now zeroes its leaders' clock and random source.
+**Tests.** `RolledBackLogTest`, with `serverIdIsNotIssuedAgainIfTheRunningServersNeverHeardOfIt` expected to fail. `ClusterBindingTest` needs equal ids in two clusters, so it now zeroes its leaders' clock and random source.
 
 **Cost.** Application ids have 16 digits instead of 13. A new server joins up to 10 s later just after an election. One additive heartbeat field.

@@ -62,6 +62,7 @@ public final class Membership {
   private List<Integer> silentServerIds = List.of();
   private boolean broadcastDue;
   private boolean racksUpdated;
+  private boolean serverIdIssued;
 
   /** When most of the fleet was last silent. Servers get a whole dead timeout to reconnect. */
   private long lastIsolatedMillis;
@@ -417,7 +418,7 @@ public final class Membership {
 
   /**
    * A rolled back log looks like a current one. So a new leader first lets the running servers show
-   * it the ids that they have or know.
+   * it the ids that they have or know. If none runs, it leaves a gap as a recovery does.
    */
   private int issueServerId() {
     boolean reconnecting = state.getServers().stream().anyMatch(this::isReconnecting);
@@ -427,6 +428,12 @@ public final class Membership {
           "a new leader issues no server id until the running servers have reconnected");
     }
     int serverId = state.getCluster().getNextServerId();
+    if (!writer.createsCluster()
+        && !serverIdIssued
+        && activitiesById.values().stream().noneMatch(ServerActivity::hasHeartbeat)) {
+      serverId += InitialStates.computeServerIdGap(clock.getEpochMillis());
+    }
+    serverIdIssued = true;
     writer.writeCluster(state.getCluster().toBuilder().setNextServerId(serverId + 1));
     return serverId;
   }

@@ -90,10 +90,12 @@ public final class InitialStates {
         .setNextApplicationId(nextValue)
         .addUnknownApplicationIds(
             IdRange.newBuilder().setStart(cluster.getNextApplicationId()).setEnd(nextValue))
-        .setNextServerId(
-            cluster.getNextServerId()
-                + MIN_SERVER_ID_GAP
-                + Math.floorMod(epochMillis, SERVER_ID_GAP_RANGE))
+        .setNextServerId(cluster.getNextServerId() + computeServerIdGap(epochMillis))
         .build();
+  }
+
+  /** Returns how many server ids to skip, because lost log entries may have issued them. */
+  public static int computeServerIdGap(long epochMillis) {
+    return MIN_SERVER_ID_GAP + Math.floorMod(epochMillis, SERVER_ID_GAP_RANGE);
   }
 }

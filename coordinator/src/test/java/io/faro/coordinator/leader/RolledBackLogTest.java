@@ -118,13 +118,28 @@ class RolledBackLogTest {
   }
 
   @Test
-  @ExpectedToFail("a known issue; see journal/bug-reissued-ids.md")
-  void serverIdIsNotIssuedAgainIfNoRunningServerKnowsIt() {
+  void serverIdIsNotIssuedAgainIfNoServerRuns() {
     StateSnapshot backup = cluster.log.getCommittedState();
     FakeServer lostServer = cluster.addServer();
     cluster.runSeconds(3);
     cluster.servers.forEach(FakeServer::crash);
     restore(backup);
+    FakeServer laterServer = cluster.addServer();
+    cluster.runSeconds(15);
+
+    assertThat(laterServer.serverId).isGreaterThan(lostServer.serverId);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-reissued-ids.md")
+  void serverIdIsNotIssuedAgainIfTheRunningServersNeverHeardOfIt() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    cluster.servers.forEach(holder -> holder.silent = true);
+    FakeServer lostServer = cluster.addServer();
+    cluster.runSeconds(3);
+    lostServer.crash();
+    restore(backup);
+    cluster.servers.forEach(holder -> holder.silent = false);
     FakeServer laterServer = cluster.addServer();
     cluster.runSeconds(15);
 
