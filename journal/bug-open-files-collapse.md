@@ -18,7 +18,10 @@ servers with two sockets never ended. A link also looked like a newly opening co
 A tester of the fix (a model) then showed that it held only for IP addresses. A host lookup needs a descriptor too, and the JVM caches its failure for 10 s, so healthy servers
 counted as down and 2,000 slices got one copy. `HostResolver` now starts no lookup without a free descriptor, and keeps a host's last address during a shortage.
 
-**Tests.** `HostResolverTest`, and in `SocketLimitTest`: `waitsForSocketsInsteadOfUsingOtherServers`, `concurrentApplicationsShareTheSockets`, `recoversAtItsLimitFromAPauseOfAllServers`,
+The same tester saw 30 applications with 14 descriptors hang and miss their renewals: each driver kept its connection to the coordinator, and competed with the queue for a new one.
+During a shortage, a driver now closes that connection after each renewal, and its next one goes ahead of the waiting links.
+
+**Tests.** `HostResolverTest`, `ClientLeaseTest.drivesMoreApplicationsThanItHasSockets`, and in `SocketLimitTest`: `waitsForSocketsInsteadOfUsingOtherServers`, `concurrentApplicationsShareTheSockets`, `recoversAtItsLimitFromAPauseOfAllServers`,
 `readsFromMoreServersThanItHasSockets` and `aSearchWithoutSocketsNamesNoAttempt`.
 
 **Cost.** With only one socket, a `replicated` write now waits, and no longer saves a single copy.

@@ -92,6 +92,25 @@ class ClientLeaseTest extends ClientTestBase {
   }
 
   @Test
+  void drivesMoreApplicationsThanItHasSockets() throws IOException {
+    startCluster(4);
+    startCoordinator();
+    clientHost.setSocketLimit(4);
+    List<Application> applications = new ArrayList<>();
+    for (int count = 0; count < 10; count++) {
+      applications.add(await(startRegistration(), Duration.ofSeconds(5)));
+    }
+
+    for (int attemptId = 0; attemptId < 10; attemptId++) {
+      await(startAttempt(attemptId, 100), Duration.ofSeconds(5));
+      scheduler.runFor(SECOND);
+      assertThat(applications)
+          .allMatch(
+              application -> application.getClusterStatus().renewalDelay().compareTo(SECOND) < 0);
+    }
+  }
+
+  @Test
   void anEvictionFailsTheOpenWriters() throws IOException {
     registerApplication();
     servers.forEach(ScriptedServer::stop);

@@ -152,6 +152,21 @@ class LossProofTest extends ClientTestBase {
   }
 
   @Test
+  void aSearchAsksAgainAfterItsTimeoutIfOnlyTheConnectionHasFailed() {
+    startCluster(3);
+    commitAttempt(0, 100);
+    getServer(1).stop();
+    getServer(2).holdsReads = true;
+    CompletableFuture<long[]> search = client.findMissingAttempts(handle, newRequest(0, 4), SECOND);
+    scheduler.runFor(Duration.ofSeconds(5));
+
+    getServer(2).holdsReads = false;
+    network.resetConnections(getServer(2).host);
+
+    assertThat(await(search, SECOND)).isEmpty();
+  }
+
+  @Test
   void aSearchEndsAlthoughTheAvailableServersNeverAnswer() {
     startCluster(3);
     commitAttempt(0, 100);

@@ -103,6 +103,11 @@ public final class CoordinatorClient implements AutoCloseable {
     return requestCount.get();
   }
 
+  /** Frees the sockets that have no call in progress. The next call connects again. */
+  public void closeIdleConnections() {
+    pool.closeIdleConnections(Duration.ZERO);
+  }
+
   @Override
   public void close() {
     pool.close();

@@ -23,7 +23,7 @@ public final class ConnectionPool implements AutoCloseable {
   public ConnectionPool(RpcClient client, EventLoop loop, Notification.Listener listener) {
     this.client = client;
     this.listener = listener;
-    this.idleTimer = loop.scheduleRepeating(IDLE_TIMEOUT, this::closeIdleConnections);
+    this.idleTimer = loop.scheduleRepeating(IDLE_TIMEOUT, () -> closeIdleConnections(IDLE_TIMEOUT));
   }
 
   /** Returns the open or opening connection to {@code address}, or starts one. */
@@ -49,8 +49,9 @@ public final class ConnectionPool implements AutoCloseable {
     listConnections().forEach(connection -> connection.thenAccept(RpcConnection::close));
   }
 
-  private void closeIdleConnections() {
-    listConnections().forEach(future -> future.thenAccept(c -> c.closeIfIdle(IDLE_TIMEOUT)));
+  /** Closes the connections that have had no call in progress for {@code idleTime}. */
+  public void closeIdleConnections(Duration idleTime) {
+    listConnections().forEach(future -> future.thenAccept(c -> c.closeIfIdle(idleTime)));
   }
 
   private synchronized List<CompletableFuture<RpcConnection>> listConnections() {

@@ -60,7 +60,8 @@ public final class ServerTable {
   public ServerTable(ClientContext context, Credential credential) {
     this.context = context;
     this.applicationId = credential.getPrincipal().applicationId();
-    this.rpcClient = new RpcClient(context.platform(), context.network(), () -> credential);
+    this.rpcClient =
+        new RpcClient(context.platform(), context.network().getLinkNetwork(), () -> credential);
     this.waitRecorder = new WaitRecorder(context.metrics());
   }
 

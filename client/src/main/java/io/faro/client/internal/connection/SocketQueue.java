@@ -3,11 +3,13 @@ package io.faro.client.internal.connection;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.rpc.RpcConnection;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
@@ -36,6 +38,7 @@ public final class SocketQueue {
   /** A link that fails again returns to its position. */
   private final NavigableMap<Long, ServerLink> waitingLinksByTicket = new TreeMap<>();
 
+  private final Queue<Runnable> priorityRetries = new ArrayDeque<>();
   private long lastTicket;
   private int grantCount = 1;
   private boolean failedSinceStep;
@@ -52,7 +55,7 @@ public final class SocketQueue {
 
   /** Returns whether links wait, or the creation of a socket has just failed. */
   public boolean hasShortage() {
-    return !waitingLinksByTicket.isEmpty() || !hasElapsed(failureNanos, STALL_TIMEOUT);
+    return countWaiters() > 0 || !hasElapsed(failureNanos, STALL_TIMEOUT);
   }
 
   String getLastFailure() {
@@ -85,8 +88,13 @@ public final class SocketQueue {
     connectedLinks.remove(link);
   }
 
-  /** Records a connection that got no socket, whether it is to a server or to a coordinator. */
-  void recordFailure() {
+  /** Runs {@code retry}, for a connection that got no socket, when sockets have been freed. */
+  void addPriorityRetry(Runnable retry) {
+    recordFailure();
+    priorityRetries.add(retry);
+  }
+
+  private void recordFailure() {
     if (!hasShortage()) {
       progressNanos = clock.getAsLong();
     }
@@ -99,6 +107,10 @@ public final class SocketQueue {
   void recordLinkFailure(String message) {
     lastFailure = message;
     recordFailure();
+  }
+
+  private int countWaiters() {
+    return waitingLinksByTicket.size() + priorityRetries.size();
   }
 
   private void scheduleStep() {
@@ -119,12 +131,15 @@ public final class SocketQueue {
       grantCount = Math.max(1, reclaimConnections());
     } else {
       int grantedCount = 0;
+      for (; grantedCount < grantCount && !priorityRetries.isEmpty(); grantedCount++) {
+        priorityRetries.remove().run();
+      }
       while (grantedCount < grantCount && !waitingLinksByTicket.isEmpty()) {
         grantedCount += waitingLinksByTicket.pollFirstEntry().getValue().useSocket() ? 1 : 0;
       }
       grantCount = Math.max(1, 2 * grantedCount);
     }
-    if (!waitingLinksByTicket.isEmpty()) {
+    if (countWaiters() > 0) {
       scheduleStep();
     }
   }
@@ -138,8 +153,7 @@ public final class SocketQueue {
             .toList();
     int count = 0;
     for (ServerLink link : idleLinks) {
-      if (count < Math.max(1, waitingLinksByTicket.size())
-          || link.isIdle(RpcConnection.SILENCE_TIMEOUT)) {
+      if (count < countWaiters() || link.isIdle(RpcConnection.SILENCE_TIMEOUT)) {
         link.reclaimConnection();
         count++;
       }

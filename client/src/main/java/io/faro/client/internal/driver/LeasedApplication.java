@@ -267,6 +267,9 @@ public final class LeasedApplication implements Application {
         (lease, failure) -> {
           renewing = false;
           lookupTimer.cancel();
+          if (context.sockets().hasShortage()) {
+            coordinators.closeIdleConnections();
+          }
           if (stopReason != null) {
             return;
           }

@@ -151,7 +151,7 @@ final class BlockLocator implements LocateCall.Listener {
   void recordFailure(ServerLink link, RpcException failure) {
     lastProblem = link + ": " + failure.getMessage();
     listener.onSlowServer(link.getServerId());
-    history.recordFailure(link.getServerId());
+    history.recordFailure(link.getServerId(), failure);
     passInterrupted = true;
     if (ServerCalls.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));

@@ -3,6 +3,8 @@ package io.faro.client.internal.read;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,9 @@ final class SearchHistory {
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
   private static final int NO_EPOCH = -1;
 
+  /** A pause of this process also ends its connections, so one failure proves little. */
+  private static final int MAX_FINAL_CONNECTION_FAILURES = 3;
+
   private record Key(GroupPlacement placement, int serverId) {}
 
   /** An answer for the server's memory only, which says that its disks may have more blocks. */
@@ -35,8 +40,10 @@ final class SearchHistory {
   private int epoch;
   private int minValidEpoch;
 
-  /** A server that has failed since then is not asked again. */
-  private long retryEndNanos = Long.MAX_VALUE;
+  private boolean retriesStopped;
+
+  /** The failures since {@link #stopRetries}. */
+  private final Map<Integer, Integer> finalFailureCounts = new HashMap<>();
 
   SearchHistory(ClientContext context) {
     this.context = context;
@@ -55,13 +62,17 @@ final class SearchHistory {
     minValidEpoch = ++epoch;
   }
 
-  /** Makes the next failure of each server its last. */
+  /** Makes the next failure of each server its last, unless only the connection has failed. */
   void stopRetries() {
-    retryEndNanos = context.getNanos();
+    retriesStopped = true;
   }
 
   boolean allowsRetries() {
-    return retryEndNanos == Long.MAX_VALUE;
+    return !retriesStopped;
+  }
+
+  boolean allowsRetry(ServerLink link) {
+    return finalFailureCounts.getOrDefault(link.getServerId(), 0) < MAX_FINAL_CONNECTION_FAILURES;
   }
 
   /** Makes the answers of the servers to which repair copies stale. */
@@ -91,7 +102,7 @@ final class SearchHistory {
   boolean isSuspended(ServerLink link) {
     long failureNanos = failureNanosByServerId.getOrDefault(link.getServerId(), 0L);
     return hasPendingCall(link)
-        || failureNanos >= retryEndNanos
+        || !allowsRetry(link)
         || !context.hasElapsed(failureNanos, RETRY_DELAY);
   }
 
@@ -116,7 +127,12 @@ final class SearchHistory {
     return !diskServerIds.contains(serverId);
   }
 
-  void recordFailure(int serverId) {
+  void recordFailure(int serverId, RpcException failure) {
+    if (retriesStopped) {
+      boolean ofConnection = failure.getCode() == ErrorCode.ERROR_CODE_CONNECTION_FAILED;
+      finalFailureCounts.merge(
+          serverId, ofConnection ? 1 : MAX_FINAL_CONNECTION_FAILURES, Integer::sum);
+    }
     failureNanosByServerId.put(serverId, context.getNanos());
   }
 

@@ -71,7 +71,7 @@ final class SearchRound {
   /** Whether any server on which the search depends is known to be down. */
   boolean serverDown;
 
-  /** Whether a probe in progress will decide if such a server is available. */
+  /** Whether a probe in progress or a due retry will decide if such a server is available. */
   boolean probing;
 
   private final ServerTable servers;
@@ -210,7 +210,11 @@ final class SearchRound {
     unavailableServer = unavailableServer == null ? link : unavailableServer;
     serverWithoutSocket = link.waitsForSocket() ? link : serverWithoutSocket;
     serverDown |= link.getState() == ServerLink.State.DOWN;
-    probing |= link.getState() == ServerLink.State.CONNECTING || link.isRechecking();
+    probing |=
+        history.allowsRetry(link)
+            && (link.isReadable()
+                || link.getState() == ServerLink.State.CONNECTING
+                || link.isRechecking());
     return true;
   }
 
