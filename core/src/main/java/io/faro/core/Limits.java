@@ -22,6 +22,11 @@ public final class Limits {
   /** The largest partition count of one shuffle. Spark has the same limit. */
   public static final int MAX_PARTITIONS = 1 << 24;
 
+  /**
+   * The newest shuffle deletions that a server remembers although it stores none of their blocks.
+   */
+  public static final int MAX_RECENT_DELETIONS = 20_000;
+
   private Limits() {}
 
   /** Requires {@code value} to be from {@code min} to {@code max}, both inclusive. */

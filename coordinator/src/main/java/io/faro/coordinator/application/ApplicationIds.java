@@ -6,7 +6,11 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.InitialStates;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.runtime.Platform;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +44,32 @@ final class ApplicationIds {
     }
     writer.writeCluster(cluster.setNextApplicationId(issuedId + 1));
     return issuedId;
+  }
+
+  /** Returns the {@code ended_id_deltas}: all issued ids that are neither running nor unknown. */
+  List<Long> encodeEndedIds() {
+    NavigableMap<Long, Long> endsByStart = new TreeMap<>();
+    state
+        .getApplications()
+        .forEach(
+            running -> endsByStart.put(running.getApplicationId(), running.getApplicationId() + 1));
+    state
+        .getCluster()
+        .getUnknownApplicationIdsList()
+        .forEach(range -> endsByStart.merge(range.getStart(), range.getEnd(), Math::max));
+    endsByStart.put(state.getCluster().getNextApplicationId(), Long.MAX_VALUE);
+    List<Long> deltas = new ArrayList<>();
+    long previousBound = 0;
+    long firstEndedId = 1;
+    for (Map.Entry<Long, Long> range : endsByStart.entrySet()) {
+      if (range.getKey() > firstEndedId) {
+        deltas.add(firstEndedId - previousBound);
+        deltas.add(range.getKey() - firstEndedId);
+        previousBound = range.getKey();
+      }
+      firstEndedId = Math.max(firstEndedId, range.getValue());
+    }
+    return deltas;
   }
 
   /** Removes {@code applicationId} from the unknown ids, and returns whether it was one. */

@@ -70,6 +70,9 @@ public final class Applications {
   private final Map<Integer, ServerUsage> usageByServerId = new HashMap<>();
   private boolean disksFull;
 
+  /** Computed at most once in a tick. */
+  private @Nullable List<Long> endedIdDeltas;
+
   public Applications(
       CoordinatorSettings settings,
       Platform platform,
@@ -83,7 +86,7 @@ public final class Applications {
     this.membership = membership;
     this.leaseClock = new LeaseClock(clock, writer, membership);
     this.ids = new ApplicationIds(platform, writer);
-    this.deletions = new Deletions(writer);
+    this.deletions = new Deletions(writer, platform.getRandom().nextLong());
     this.quota = new Quota(settings.applicationQuotaBytes(), state, membership);
     this.summaryLog = new SummaryLog(application -> describeInDetail(application));
     state.getApplications().forEach(this::trackApplication);
@@ -160,6 +163,13 @@ public final class Applications {
       int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
     getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
     response.addAllDeletions(deletions.findMissed(serverId, inventory));
+    if (inventory.hasDeletionCursor()) {
+      if (endedIdDeltas == null) {
+        endedIdDeltas = ids.encodeEndedIds();
+      }
+      response.setRecentDeletions(
+          deletions.listRecent(inventory.getDeletionCursor()).addAllEndedIdDeltas(endedIdDeltas));
+    }
     long nowMillis = clock.getMillis();
     for (ApplicationUsage usage : inventory.getApplicationsList()) {
       long applicationId = usage.getApplicationId();
@@ -196,6 +206,7 @@ public final class Applications {
   /** Updates the quota and the usage, and ends the applications whose lease has expired. */
   public void tick(FleetLoad load) {
     disksFull = load.disksFull();
+    endedIdDeltas = null;
     quota.update();
     state.getServers().stream()
         .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)

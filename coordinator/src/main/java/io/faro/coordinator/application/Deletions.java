@@ -8,7 +8,9 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
 import io.faro.transport.proto.ApplicationUsage;
+import io.faro.transport.proto.DeletionCursor;
 import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.RecentDeletions;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.ShuffleUsage;
 import java.util.ArrayList;
@@ -17,7 +19,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 
 /**
  * The shuffle deletions that servers may still have to apply. The oldest is forgotten when the
@@ -38,15 +42,21 @@ final class Deletions {
   /** The server's last inventory needed no deletion up to this sequence number. */
   private final Map<Integer, Long> appliedSequencesByServerId = new HashMap<>();
 
+  /** The last {@link Limits#MAX_RECENT_DELETIONS} keys, by sequence number. */
+  private final NavigableMap<Long, Key> recentKeys = new TreeMap<>();
+
+  private final long sequenceId;
   private long lastSequence;
 
-  Deletions(StateWriter writer) {
+  /** {@code sequenceId} tells the sequence numbers of this leader from those of others. */
+  Deletions(StateWriter writer, long sequenceId) {
+    this.sequenceId = sequenceId;
     this.writer = writer;
     this.state = writer.getState();
     for (ApplicationRecord application : state.getApplications()) {
       long applicationId = application.getApplicationId();
       for (int shuffleId : state.getDeletions(applicationId).keySet()) {
-        sequencesByKey.put(new Key(applicationId, shuffleId), ++lastSequence);
+        appendKey(new Key(applicationId, shuffleId));
       }
     }
   }
@@ -62,8 +72,7 @@ final class Deletions {
       ShuffleDeletion existing = state.getDeletions(applicationId).get(deletion.getShuffleId());
       if (existing == null || existing.getBelowAttemptId() < deletion.getBelowAttemptId()) {
         Key key = new Key(applicationId, deletion.getShuffleId());
-        sequencesByKey.remove(key);
-        sequencesByKey.put(key, ++lastSequence);
+        appendKey(key);
         writer.write(
             Change.newBuilder()
                 .setPutDeletion(toMessage(key).setBelowAttemptId(deletion.getBelowAttemptId())));
@@ -91,6 +100,20 @@ final class Deletions {
     return missed;
   }
 
+  /** Returns the recent deletions after {@code cursor}. */
+  RecentDeletions.Builder listRecent(DeletionCursor cursor) {
+    RecentDeletions.Builder recent = RecentDeletions.newBuilder();
+    long index = cursor.getSequenceId() == sequenceId ? cursor.getIndex() : 0;
+    for (Key key : recentKeys.tailMap(index, false).values()) {
+      ShuffleDeletion deletion = state.getDeletions(key.applicationId).get(key.shuffleId);
+      if (deletion != null) {
+        recent.addDeletions(deletion);
+      }
+    }
+    return recent.setCursor(
+        DeletionCursor.newBuilder().setSequenceId(sequenceId).setIndex(lastSequence));
+  }
+
   /** Must precede the removal of the application from the state, which removes its deletions. */
   void removeApplication(long applicationId) {
     state
@@ -101,6 +124,13 @@ final class Deletions {
 
   void removeServer(int serverId) {
     appliedSequencesByServerId.remove(serverId);
+  }
+
+  private void appendKey(Key key) {
+    sequencesByKey.remove(key);
+    sequencesByKey.put(key, ++lastSequence);
+    recentKeys.put(lastSequence, key);
+    recentKeys.remove(lastSequence - Limits.MAX_RECENT_DELETIONS);
   }
 
   private void forgetOldest(int deletionCount) {

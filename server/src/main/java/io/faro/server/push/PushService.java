@@ -319,6 +319,10 @@ public final class PushService {
     }
 
     private AppendResult appendPayload(ByteBuf payload) {
+      for (PayloadSlice slice : slices) {
+        applications.applyRecentDeletion(
+            new ShuffleKey(applicationId, slice.placement().shuffleId()));
+      }
       int byteCount = payload.readableBytes();
       if (!store.tryReserve(byteCount)) {
         throw phase.acceptsPushes() ? newNoCreditException(byteCount) : phase.newRejection();

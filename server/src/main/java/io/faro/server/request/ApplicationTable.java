@@ -25,13 +25,14 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Authorizes requests, reports each application's usage and applies its deletions. Thread-safe. */
 public final class ApplicationTable {
-  /** A push of an application that ended earlier is stored, and deleted by the next inventory. */
+  /** A repair of an application that ended earlier is stored, and deleted by the next inventory. */
   private static final int MAX_ENDED_APPLICATIONS = 10_000;
 
   /** Bounds the activity records while no coordinator collects them. */
   private static final int MAX_ACTIVE_APPLICATIONS = 100_000;
 
   private final BlockStore store;
+  private final DeletionTable deletions = new DeletionTable();
   private final Set<Long> endedIds = new LinkedHashSet<>();
   private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
   private final Map<ShuffleKey, Long> copiedBytesByShuffle = new ConcurrentHashMap<>();
@@ -44,7 +45,8 @@ public final class ApplicationTable {
   /** Throws unless {@code call} may access a live {@code applicationId}, and renews its lease. */
   public synchronized void authorize(Call<?, ?> call, long applicationId) {
     call.checkAccess(applicationId);
-    if (endedIds.contains(applicationId)) {
+    if (endedIds.contains(applicationId)
+        || (isFromApplication(call) && deletions.hasEnded(applicationId))) {
       throw new RpcException(
           ErrorCode.ERROR_CODE_APPLICATION_ENDED, "application " + applicationId + " has ended");
     }
@@ -59,6 +61,14 @@ public final class ApplicationTable {
     String quotaError = quotaErrorsById.get(applicationId);
     if (quotaError != null && isFromApplication(call)) {
       throw new RpcException(ErrorCode.ERROR_CODE_QUOTA_EXCEEDED, quotaError);
+    }
+  }
+
+  /** Gives the store a recent deletion of {@code shuffle}, so that it refuses those attempts. */
+  public void applyRecentDeletion(ShuffleKey shuffle) {
+    long belowAttemptId = deletions.getWatermark(shuffle);
+    if (belowAttemptId > 0) {
+      store.deleteShuffle(shuffle, belowAttemptId);
     }
   }
 
@@ -105,7 +115,7 @@ public final class ApplicationTable {
             copiedBytesByShuffle.computeIfPresent(
                 shuffle,
                 (key, byteCount) -> byteCount > deletedBytes ? byteCount - deletedBytes : null));
-    Inventory.Builder inventory = Inventory.newBuilder();
+    Inventory.Builder inventory = Inventory.newBuilder().setDeletionCursor(deletions.getCursor());
     usageById.values().forEach(inventory::addApplications);
     return inventory.build();
   }
@@ -113,6 +123,7 @@ public final class ApplicationTable {
   /** Applies the coordinator's answer to an inventory. */
   public void applyOrders(HeartbeatResponse response) {
     quotaErrorsById = describeQuotaErrors(response);
+    deletions.update(response.getRecentDeletions());
     for (long applicationId : response.getEndedApplicationIdsList()) {
       markEnded(applicationId);
       store.deleteApplication(applicationId);
