@@ -209,6 +209,9 @@ public final class Applications {
     endedIdDeltas = null;
     quota.update();
     state.getServers().stream()
+        .filter(server -> server.getDrained() && !membership.isLive(server))
+        .forEach(server -> getUsage(Membership.getId(server)).markStopped());
+    state.getServers().stream()
         .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)
         .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
     summaryLog.logEndedBefore(clock.getMillis() - getInventoryDelayMillis());

@@ -32,12 +32,25 @@ final class ServerUsage {
   private long incarnation;
 
   private boolean replaced;
+  private boolean stopped;
 
   /** Stops counting what the server stores now. It still counts as written, for its new copies. */
   void markReplaced() {
-    if (!replaced) {
+    if (stopped) {
+      stopped = false;
+      replaced = true;
+      shares.forEach(share -> share.application.addBytes(0, share.writtenBytes));
+    } else if (!replaced) {
       replaced = true;
       shares.forEach(share -> share.application.addBytes(-share.storedBytes, 0));
+    }
+  }
+
+  /** Stops counting until the next inventory, because a stopped server reports no deletions. */
+  void markStopped() {
+    if (!stopped && !replaced) {
+      stopped = true;
+      shares.forEach(share -> share.application.addBytes(-share.storedBytes, -share.writtenBytes));
     }
   }
 

@@ -148,6 +148,19 @@ class ApplicationsTest {
   }
 
   @Test
+  void stoppedServerAddsNoUsageBecauseItCannotReportDeletions() {
+    reportUsage(server, newUsage(applicationId).setStoredBytes(600));
+
+    server.terminate();
+    cluster.runSeconds(2);
+    assertThat(describe("first").getStoredBytes()).isZero();
+
+    server.start();
+    cluster.runSeconds(4);
+    assertThat(describe("first").getStoredBytes()).isEqualTo(600);
+  }
+
+  @Test
   void deletionsEndWithTheirApplication() {
     deleteShuffles(applicationId, 100);
     assertThat(readState().getDeletionCount()).isEqualTo(100);
