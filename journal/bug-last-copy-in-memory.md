@@ -8,7 +8,9 @@
 confirmation does not count. Flushing before the listing would miss blocks that arrive between the two.
 
 **What failed on the way.** The existing `flush` request looked sufficient, but it needs the admin role, and a second request could reach another incarnation.
+The first version never counted a peer before 0.2.1, which cannot confirm. A reviewer (a model) showed that a pass that repeats for a missing disk then sent it all blocks every 2 s.
+Such a peer's listing now counts for `disk` groups, whose pushes are all synced, and after one complete synced pass (`SyncedGroupsTest`).
 
 **Tests.** `RepairTargetTest.decommissionCountsTheLastCopyOnlyOnDisk` and `failedFlushCountsTheLastCopyOnlyOnDisk`. Both failed before.
 
-**Cost.** Two additive fields. A peer before 0.2.1 never confirms, so it gets a synced duplicate of the blocks that it already has.
+**Cost.** Two additive fields. A peer before 0.2.1 never confirms, so it gets one synced duplicate of the `replicated` blocks that it already has.

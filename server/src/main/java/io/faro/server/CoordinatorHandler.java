@@ -161,7 +161,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
     state.storeEvents.markReported(request.getLossCount());
-    state.stopToken.markReported(request.getResumeCount());
+    if (response.getRecordsResumeCount()) {
+      state.stopToken.markReported(request.getResumeCount());
+    } else {
+      state.stopToken.restoreReported();
+    }
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
     ClusterMap map =

@@ -39,7 +39,14 @@ final class StopToken {
     reportedCount = count;
   }
 
-  /** Returns whether the coordinators refuse the revoked tokens. */
+  /** Takes back a revocation, because a leader before 0.2.1 would accept no other token. */
+  void restoreReported() {
+    if (!used) {
+      resumeCount = reportedCount;
+    }
+  }
+
+  /** Returns whether the coordinators expect the current token. */
   boolean isReported() {
     return reportedCount == resumeCount;
   }

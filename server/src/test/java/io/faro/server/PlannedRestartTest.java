@@ -103,6 +103,22 @@ class PlannedRestartTest extends ClusterFixture {
   }
 
   @Test
+  void stopAfterAResumeNamesTheIncarnationUnderALeaderThatCountsNoResumes() {
+    cluster.startServers(1);
+    long incarnation = cluster.getServer(1).getIncarnation();
+    orderDrain(DrainOrder.newBuilder().setIncarnation(incarnation).setAwaitSignal(true));
+    waitUntil(() -> coordinator.getHeartbeat(1).getDrained());
+    coordinator.setOrders(1, HeartbeatResponse.newBuilder());
+    waitUntil(() -> cluster.getStatus(1).phase() == ServerPhase.SERVER_PHASE_SERVING);
+
+    cluster.stop(1);
+    cluster.start(1);
+
+    waitUntil(() -> coordinator.getRegistration(1).getIncarnation() != incarnation);
+    assertThat(coordinator.getRegistration(1).getRecoveredIncarnation()).isEqualTo(incarnation);
+  }
+
+  @Test
   void failedFlushCopiesToPeersBeforeTheExit() {
     cluster.startServers(3);
     cluster.connect(1).push(REPLICATED_GROUP, 1);

@@ -157,6 +157,7 @@ final class Leader {
             upgradeController.getUpcomingServers().nextWaveIds().contains(request.getServerId()))
         .setFlushAhead(
             upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
+        .setRecordsResumeCount(true)
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
         .addAllSilentServerIds(membership.getSilentServerIds())
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())

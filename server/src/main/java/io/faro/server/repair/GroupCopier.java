@@ -3,13 +3,11 @@ package io.faro.server.repair;
 import io.faro.core.Durability;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.server.repair.RepairPolicy.Goal;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
-import io.faro.storage.ReadControl;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
@@ -27,14 +25,18 @@ import java.util.function.Function;
 final class GroupCopier {
   /** What the passes of one server share. */
   record Context(
-      BlockStore store, PeerClient peers, CopyThrottle throttle, EventLoop loop, int batchBytes) {}
+      BlockStore store,
+      PeerClient peers,
+      CopyThrottle throttle,
+      SyncedGroups syncedGroups,
+      EventLoop loop,
+      int batchBytes) {}
 
   private final Context context;
   private final StoredGroup group;
   private final Goal goal;
   private final boolean leaving;
-  private PeerClient.MapHashes hashes;
-  private ReadControl listing = ReadControl.SAFE_COPIES;
+  private final PeerClient.MapHashes hashes;
   private boolean listingIncomplete;
   private String lastProblem = "no live server in another domain";
 
@@ -55,23 +57,7 @@ final class GroupCopier {
 
   /** Completes when every block that the store had at the start meets the goal. */
   CompletableFuture<Void> run() {
-    return goal.copyCount() == 0
-        ? CompletableFuture.completedFuture(null)
-        : copyFrom(0).thenCompose(ignored -> copyUnsafeBlocks());
-  }
-
-  /**
-   * Copies the blocks that are readable, but damaged or on a failed disk. This server's copy of
-   * them does not count, so their receiver must check the group.
-   */
-  private CompletableFuture<Void> copyUnsafeBlocks() {
-    if (!listingIncomplete) {
-      return CompletableFuture.completedFuture(null);
-    }
-    listingIncomplete = false;
-    listing = ReadControl.DEFAULT;
-    hashes = new PeerClient.MapHashes(ClusterMap.UNMATCHED_TOPOLOGY_HASH, hashes.failureHash());
-    return copyFrom(0).thenRun(this::checkListing);
+    return goal.copyCount() == 0 ? CompletableFuture.completedFuture(null) : copyFrom(0);
   }
 
   private CompletableFuture<Void> copyFrom(long cursor) {
@@ -79,7 +65,7 @@ final class GroupCopier {
         List.of(group.placement().startPartition(), group.placement().endPartition());
     return context
         .store
-        .locate(new LocateQuery(group.getShuffle(), range, AttemptSet.ALL, 0, cursor), listing)
+        .locate(new LocateQuery(group.getShuffle(), range, AttemptSet.ALL, 0, cursor))
         .thenComposeAsync(
             page -> {
               page.inlineBlocks().release();
@@ -87,10 +73,17 @@ final class GroupCopier {
               CompletableFuture<Void> copied =
                   copyPage(new CopyTracker(page.entries(), group.placement(), goal));
               return page.nextCursor() == 0
-                  ? copied
+                  ? copied.thenRun(this::finishPass)
                   : copied.thenCompose(ignored -> copyFrom(page.nextCursor()));
             },
             context.loop);
+  }
+
+  private void finishPass() {
+    if (goal.sync()) {
+      context.syncedGroups.add(group, goal.peers());
+    }
+    checkListing();
   }
 
   /** No other server can restore a single copy that an unavailable disk hides. */
@@ -143,7 +136,11 @@ final class GroupCopier {
             group,
             tracker.getIncompleteAttempts(),
             goal.sync(),
-            page -> pages.add(tracker.filterIncomplete(page)))
+            (page, flushed) -> {
+              if (flushed || !goal.sync() || context.syncedGroups.contains(group, goal.peers())) {
+                pages.add(tracker.filterIncomplete(page));
+              }
+            })
         .thenComposeAsync(
             ignored ->
                 leaving

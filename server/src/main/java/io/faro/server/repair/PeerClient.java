@@ -25,7 +25,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 
 /** The requests that repair sends to other servers. Confined to the repair loop. */
 final class PeerClient implements AutoCloseable {
@@ -50,14 +50,14 @@ final class PeerClient implements AutoCloseable {
 
   /**
    * Passes each page of the peer's blocks of {@code group} and {@code attempts} to {@code sink}.
-   * With {@code flush}, it omits the pages whose blocks the peer does not confirm to be on disk.
+   * With {@code flush}, the sink also gets whether the peer confirms that the blocks are on disk.
    */
   CompletableFuture<Void> listBlocks(
       Member peer,
       StoredGroup group,
       AttemptSet attempts,
       boolean flush,
-      Consumer<BlockIndex> sink) {
+      BiConsumer<BlockIndex, Boolean> sink) {
     LocateRequest request =
         LocateRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -139,14 +139,14 @@ final class PeerClient implements AutoCloseable {
   }
 
   private CompletableFuture<Void> listPages(
-      RpcConnection connection, LocateRequest request, Consumer<BlockIndex> sink) {
+      RpcConnection connection, LocateRequest request, BiConsumer<BlockIndex, Boolean> sink) {
     return connection
         .call(Methods.LOCATE, request, REQUEST_TIMEOUT)
         .thenComposeAsync(
             page -> {
-              if (page.getFlushed() || !request.getFlush()) {
-                sink.accept(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
-              }
+              sink.accept(
+                  BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()),
+                  page.getFlushed());
               return page.getNextCursor() <= request.getCursor()
                   ? CompletableFuture.completedFuture(null)
                   : listPages(

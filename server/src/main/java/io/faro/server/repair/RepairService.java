@@ -118,7 +118,12 @@ public final class RepairService implements AutoCloseable {
             platform, loop, () -> computeRate(settings.maxBytesPerSecond()), copiedBytesCounter);
     this.context =
         new GroupCopier.Context(
-            store, new PeerClient(client, loop), throttle, loop, settings.batchBytes());
+            store,
+            new PeerClient(client, loop),
+            throttle,
+            new SyncedGroups(),
+            loop,
+            settings.batchBytes());
   }
 
   public void updateClusterMap(ClusterMap map, int ownServerId) {
