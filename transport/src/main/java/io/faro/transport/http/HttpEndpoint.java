@@ -7,6 +7,7 @@ import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Role;
 import io.faro.transport.http.HttpRoute.Response;
+import io.faro.transport.net.ConnectionLimit;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.rpc.RpcException;
@@ -40,6 +41,7 @@ import java.util.function.Supplier;
  */
 public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> {
   private static final int CONNECTION_TIMEOUT_SECONDS = 30;
+  private static final int MAX_CONNECTIONS = 256;
 
   /** Pages may have inline styles and images. Scripts and their requests must be of this origin. */
   private static final String CONTENT_SECURITY_POLICY =
@@ -58,6 +60,7 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> 
   public static Network.Listener listen(
       NettyNetwork network, Address address, Supplier<KeyRing> keyRing, List<HttpRoute> routes)
       throws IOException {
+    ConnectionLimit limit = new ConnectionLimit(MAX_CONNECTIONS);
     return network.bind(
         address,
         channel -> {
@@ -65,7 +68,14 @@ public final class HttpEndpoint extends SimpleChannelInboundHandler<HttpObject> 
               channel
                   .eventLoop()
                   .schedule(() -> channel.close(), CONNECTION_TIMEOUT_SECONDS, TimeUnit.SECONDS);
-          channel.closeFuture().addListener(future -> timeout.cancel(false));
+          Runnable stopCounting = limit.add(channel::close);
+          channel
+              .closeFuture()
+              .addListener(
+                  future -> {
+                    timeout.cancel(false);
+                    stopCounting.run();
+                  });
           channel.pipeline().addLast(new HttpServerCodec(), new HttpEndpoint(keyRing, routes));
         });
   }

@@ -8,6 +8,7 @@ import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.net.ByteStream;
+import io.faro.transport.net.ConnectionLimit;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.StreamHandler;
 import io.faro.transport.proto.Welcome;
@@ -25,12 +26,17 @@ import org.jspecify.annotations.Nullable;
 /** Accepts and authenticates connections, and serves an {@link RpcService} on them. Thread-safe. */
 public final class RpcServer implements AutoCloseable {
   private static final int MAX_SESSIONS = 200_000;
+
+  /** As many as the accept queue holds. With TLS, each takes about 45 KB. */
+  private static final int MAX_HANDSHAKES = 16_384;
+
   private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private static final int HEAP_DIVISOR = 4;
 
   private final Platform platform;
   private final SessionMemory memory;
+  private final ConnectionLimit handshakeLimit = new ConnectionLimit(MAX_HANDSHAKES);
   private final Network network;
   private final Supplier<KeyRing> keyRing;
   private final RpcService service;
@@ -119,6 +125,10 @@ public final class RpcServer implements AutoCloseable {
   public void close() {
     stopListening();
     sessionsById.values().forEach(Session::close);
+  }
+
+  ConnectionLimit getHandshakeLimit() {
+    return handshakeLimit;
   }
 
   SessionMemory getMemory() {

@@ -53,6 +53,7 @@ public final class Session {
   private volatile @Nullable Credential credential;
   private volatile long lastUseNanos;
   private EventLoop.@Nullable Timer handshakeTimer;
+  private Runnable stopCountingHandshake = () -> {};
   private int pendingCallCount;
 
   /** This session's part of the {@link SessionMemory}. */
@@ -139,6 +140,7 @@ public final class Session {
   StreamHandler start() {
     EventLoop loop = stream.getLoop();
     handshakeTimer = loop.schedule(HANDSHAKE_TIMEOUT, () -> connection.close("handshake timeout"));
+    stopCountingHandshake = server.getHandshakeLimit().add(this::close);
     Challenge challenge = Challenge.newBuilder().setNonce(challengeNonce).build();
     loop.execute(() -> connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, challenge)));
     return connection;
@@ -283,6 +285,7 @@ public final class Session {
     if (handshakeTimer != null) {
       handshakeTimer.cancel();
       handshakeTimer = null;
+      stopCountingHandshake.run();
     }
   }
 

@@ -11,10 +11,13 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.http.HttpRoute.Response;
 import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Tls;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -51,6 +54,31 @@ class HttpEndpointTest {
           .isEqualTo(200);
       for (String refused : List.of("", "Basic !", "Bearer " + foreign, "Bearer " + application)) {
         assertThat(getStatus(metrics, refused)).isEqualTo(401);
+      }
+    }
+  }
+
+  @Test
+  void closesTheOldestOfTooManyConnections() throws Exception {
+    List<HttpRoute> routes =
+        List.of(new HttpRoute("/health", false, () -> completedFuture(Response.ofText(200, "ok"))));
+    List<Socket> sockets = new ArrayList<>();
+    try (NettyNetwork network = new NettyNetwork(1, Tls.DISABLED)) {
+      Address address =
+          HttpEndpoint.listen(network, new Address("127.0.0.1", 0), () -> keyRing, routes)
+              .getAddress();
+
+      for (int count = 0; count < 300; count++) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), address.port()));
+      }
+
+      // The connection's own timeout is 30 s.
+      sockets.get(0).setSoTimeout(20_000);
+      assertThat(sockets.get(0).getInputStream().read()).isEqualTo(-1);
+      assertThat(getStatus("http://" + address + "/health", "")).isEqualTo(200);
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
       }
     }
   }
