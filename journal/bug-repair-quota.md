@@ -4,15 +4,16 @@
 
 **Cause.** The leader guessed which bytes were surplus: all that a dead server had when it returned. Those need not have been copied, and copies for a new rack or a failed disk were missed.
 
-**Fix.** The guess is gone. A repair marks its pushes, and each server reports how many of its bytes came from one. An application's usage is the lesser of what live servers store and what its clients wrote.
+**Fix.** A repair marks its pushes, and each server reports how many of its bytes came from one. An application's usage is the lesser of what live servers store and what its clients wrote.
 What a dead, removed or crashed server had still counts as written, so a copy that replaces it counts, and an additional one does not.
 
 Not counting repaired bytes at all was simpler, but a fleet that is replaced by decommissioning would then report no usage. My first version took every decrease without a restart for a deletion, and an existing test
 showed that it then missed replaced blocks. A decrease is now a loss unless the server has applied a deletion.
 
 **Limits.** The mark is not on disk. The leader carries it over a server's restart, but a new leader counts every copy, as before.
-Servers of 0.2.0 neither set nor report it, so during an upgrade from that version a returned server's surplus counts.
+Servers of 0.2.0 neither set nor report it. I first let a returned server's surplus count with them, and changed the existing test's workload to match. A reviewer (a model) showed that this
+weakened the promise, so an application that such a server has reported keeps the old guess, with its escape.
 
-**Tests.** `RepairQuotaTest` and four cases of `ApplicationsTest`. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` keeps its assertions, and its servers now report their copies.
+**Tests.** `RepairQuotaTest` and four cases of `ApplicationsTest`. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
 
 **Cost.** Two additive fields, and about 30 more bytes in the leader for each pair of application and server.

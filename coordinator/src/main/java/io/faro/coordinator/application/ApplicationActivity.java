@@ -34,6 +34,7 @@ final class ApplicationActivity {
   private long displacedBytes;
 
   private long peakStoredBytes;
+  private boolean unmarkedCopies;
 
   ApplicationActivity(ApplicationRecord record, long nowMillis) {
     this.record = record;
@@ -93,6 +94,15 @@ final class ApplicationActivity {
     storedBytes += storedByteCount;
     writtenBytes += writtenByteCount;
     peakStoredBytes = Math.max(peakStoredBytes, getStoredBytes());
+  }
+
+  /** Records that a holder is of 0.2.0 or earlier, whose repairs count as written bytes. */
+  void recordUnmarkedCopies() {
+    unmarkedCopies = true;
+  }
+
+  boolean mayHaveUnmarkedCopies() {
+    return unmarkedCopies;
   }
 
   void addDisplacedBytes(long byteCount) {

@@ -16,7 +16,8 @@ final class ServerUsage {
    * One application's part of the last report.
    *
    * @param writtenBytes the part of {@code storedBytes} that clients wrote, and repair did not
-   * @param earlierCopiedBytes what repair wrote before the server's restart
+   * @param earlierCopiedBytes what repair wrote before the server's restart, or may have copied
+   *     away
    * @param deletionHash changes with each deletion that the server applies
    */
   private record Share(
@@ -74,7 +75,19 @@ final class ServerUsage {
       }
       Share previous = previousById.remove(application.getId());
       Share share = createShare(application, usage, previous, reportingIncarnation != incarnation);
-      if (incarnation == 0) {
+      if (usage.getStoredBytes() > 0 && !usage.hasCopiedBytes()) {
+        application.recordUnmarkedCopies();
+      }
+      if (wasReplaced && application.mayHaveUnmarkedCopies()) {
+        // Its blocks may already count at their new location.
+        share =
+            new Share(
+                application,
+                share.storedBytes,
+                0,
+                share.earlierCopiedBytes + share.writtenBytes,
+                share.deletionHash);
+      } else if (incarnation == 0) {
         // A new leader takes the copies for those of absent servers, until one of them returns.
         application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : usage.getCopiedBytes());
       } else if (previous != null && previous.deletionHash == share.deletionHash) {

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
@@ -199,22 +201,23 @@ class ApplicationsTest {
     assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
   }
 
-  @Test
-  void crashAndReturnOfAServerChangeNeitherQuotaNorUsage() {
+  /** Servers of 0.2.0 and earlier do not report their copies. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void crashAndReturnOfAServerChangeNeitherQuotaNorUsage(boolean reportsCopies) {
+    ApplicationUsage.Builder initial = newUsage(applicationId).setStoredBytes(450);
+    ApplicationUsage.Builder repaired = newUsage(applicationId).setStoredBytes(600);
+    if (reportsCopies) {
+      initial.setCopiedBytes(0);
+      repaired.setCopiedBytes(150);
+    }
     cluster.addServer();
     cluster.addServer();
-    cluster.servers.forEach(
-        holder -> reportUsage(holder, newUsage(applicationId).setStoredBytes(450)));
+    cluster.servers.forEach(holder -> reportUsage(holder, initial));
     FakeServer crashedServer = cluster.servers.get(3);
     crashedServer.crash();
     cluster.runSeconds(15);
-    cluster
-        .servers
-        .subList(0, 3)
-        .forEach(
-            holder ->
-                reportUsage(
-                    holder, newUsage(applicationId).setStoredBytes(600).setCopiedBytes(150)));
+    cluster.servers.subList(0, 3).forEach(holder -> reportUsage(holder, repaired));
     assertLease(1_800, 2_000);
 
     cluster.failOver();
@@ -237,7 +240,7 @@ class ApplicationsTest {
 
   @Test
   void serverThatReturnsFromTheDeadStillCounts() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(1_001));
+    reportUsage(server, newUsage(applicationId).setStoredBytes(1_001).setCopiedBytes(0));
     server.silent = true;
     cluster.runSeconds(15);
     assertLease(0, 1_000);
