@@ -9,6 +9,6 @@
 **What remains.** An application that stores data can still hold back locks and waves. Its reports equal those of a slow reader that has waited for one restart, and that read fails if it
 meets another. A time limit would therefore fail a job in a planned upgrade, which is worse. The waiting reason names the application, and `faro app evict` ends it.
 
-**Test.** `ApplicationIdentityTest.waitReportOfAnApplicationWithoutDataDelaysNoLock`. `UpgradeTest`'s delayed read now has a stored byte.
+**Test.** `ApplicationIdentityTest.waitReportOfAnApplicationWithoutDataDelaysNoLock`. What remains is `waitReportsOfAnApplicationWithDataDoNotDelayLocksForever`, which is expected to fail. `UpgradeTest`'s delayed read now has a stored byte.
 
 **Cost.** None.

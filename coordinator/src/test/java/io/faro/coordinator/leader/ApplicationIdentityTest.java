@@ -16,6 +16,7 @@ import io.faro.transport.proto.WaitTimes;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client chooses or claims, and what it is told. */
 class ApplicationIdentityTest {
@@ -89,6 +90,22 @@ class ApplicationIdentityTest {
     cluster.runSeconds(3);
     assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
         .isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-wait-report.md")
+  void waitReportsOfAnApplicationWithDataDoNotDelayLocksForever() {
+    ApplicationUsage.Builder usage =
+        ApplicationUsage.newBuilder()
+            .setApplicationId(cluster.registerApplication(newRequest("request")))
+            .setActive(true)
+            .setStoredBytes(1)
+            .setWaitTimes(WaitTimes.newBuilder().setMinRemainingReadMillis(0));
+    cluster.servers.get(0).inventory = Inventory.newBuilder().addApplications(usage).build();
+    cluster.runSeconds(7_200);
+
+    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+        .isEmpty();
   }
 
   private static RegisterApplicationRequest.Builder newRequest(String requestId) {
