@@ -9,6 +9,9 @@ The rightful server was locked out or told to exit, and its `disk` blocks were r
 registration carries the version of the last map that its disks got from a leader, from the `members` file. Older disks are refused as replaced, and copy their blocks to the members.
 They are accepted at the successor's own address, so that a disk that was not mounted can return. A new leader treats a server that it has not heard yet as running.
 
+A running process may register again over one at its own address that never sent a heartbeat, which is the delayed request of a crashed process
+(a tester's lead; `ServerRemovalTest.delayedRegistration...`).
+
 **What failed on the way.** The review's rule by disk ids admits the old host whenever the successor is dead, and has to follow disks that are added or drained. A map version needs neither.
 
 **Tests.** `ServerIdentityTest.replacedHostDoesNotTakeItsNameBack` and `duplicateNameWinsNeitherAFailoverNorAPlannedRestart` failed before. `earlierDisksReturnAtTheSameAddress` guards the exception.

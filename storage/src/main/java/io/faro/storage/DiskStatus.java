@@ -21,10 +21,4 @@ public record DiskStatus(
     /** The directory lacks the disk's identity, as when its file system is not mounted. */
     MISSING
   }
-
-  /** Returns whether the disk has blocks that do not count as copies. */
-  public boolean hasUnsafeBlocks() {
-    return storedBytes > 0
-        && (state == State.FAILED || state == State.HUNG || state == State.MISSING);
-  }
 }

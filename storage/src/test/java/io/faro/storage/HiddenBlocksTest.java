@@ -150,6 +150,21 @@ class HiddenBlocksTest extends StoreFixture {
   }
 
   @Test
+  void aRunThatIsMovedAfterAFailedReadStartsAnotherRepair() {
+    List<Block> expected = fillStore();
+    restart();
+    files.setFault(firstDisk, Fault.ALL_FAILS);
+    assertThat(readAll(SHUFFLE)).hasSizeLessThan(expected.size());
+    returnReports.clear();
+
+    // The disk never passes its probe.
+    files.setFault(firstDisk, Fault.WRITES_FAIL);
+
+    waitUntil(() -> countSafeCopies(SHUFFLE) == expected.size());
+    waitUntil(() -> !returnReports.isEmpty());
+  }
+
+  @Test
   void aDiskThatReturnsAtAPlannedRestartStartsARepair() throws IOException {
     List<Block> expected = fillStore();
     stop(5);

@@ -449,7 +449,9 @@ public final class Membership {
 
   private void startIncarnation(
       ServerRecord server, RegisterServerRequest request, String address) {
-    SuccessionCheck.checkSuccession(server, request, mayBeServing(server));
+    boolean unheard =
+        !getActivity(server).hasHeartbeat() && !reconnectingServerIds.contains(getId(server));
+    SuccessionCheck.checkSuccession(server, request, mayBeServing(server), unheard);
     long lastIncarnation = server.getRegistration().getIncarnation();
     long stopToken = lastIncarnation + server.getRegistration().getResumeCount();
     ServerRecord.Builder updated =

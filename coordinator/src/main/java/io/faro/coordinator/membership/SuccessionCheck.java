@@ -17,13 +17,18 @@ final class SuccessionCheck {
    * Throws unless {@code request} may start an incarnation of {@code server}.
    *
    * @param mayRun whether the registered process may still be serving
+   * @param unheard whether it has sent no heartbeat since this leader accepted its registration
    */
-  static void checkSuccession(ServerRecord server, RegisterServerRequest request, boolean mayRun) {
+  static void checkSuccession(
+      ServerRecord server, RegisterServerRequest request, boolean mayRun, boolean unheard) {
     String name = Membership.getName(server);
     Address address = Membership.getAddress(server);
     Address newAddress = Address.parse(request.getAddress()).withIpAddress(request.getIpAddress());
     boolean replaced = hasReplacedDirectories(server, request);
-    if (isEarlierProcess(server, request) || (replaced && !newAddress.equals(address))) {
+    // The delayed registration of a crashed process displaces the one that runs at its address.
+    boolean displaced = unheard && request.getConfirmedIncarnation() && newAddress.equals(address);
+    if ((isEarlierProcess(server, request) && !displaced)
+        || (replaced && !newAddress.equals(address))) {
       throw Checks.newRemovalFailure(
           "a later process has registered as server '%s' at %s".formatted(name, address));
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,24 @@ class ServerRemovalTest {
     cluster.runSeconds(2);
 
     assertThat(cluster.getStatus(server).getServerId()).isEqualTo(9);
+  }
+
+  @Test
+  void delayedRegistrationOfACrashedProcessDoesNotEndTheRunningOne() {
+    FakeServer server = cluster.servers.get(1);
+    RegisterServerRequest delayed = server.newRegistration().setIncarnation(7).build();
+    RegisterServerRequest repeated =
+        server
+            .newRegistration()
+            .setConfirmedIncarnation(true)
+            .setConfirmedMapVersion(server.clusterMap.getVersion())
+            .build();
+    server.silent = true;
+    cluster.call(leader -> leader.membership.registerServer(delayed));
+
+    cluster.call(leader -> leader.membership.registerServer(repeated));
+
+    assertThat(cluster.getStatus(server).getIncarnation()).isEqualTo(server.incarnation);
   }
 
   private static Function<Leader, Empty> newRemoval(String name, boolean force) {

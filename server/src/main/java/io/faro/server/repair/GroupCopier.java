@@ -3,11 +3,13 @@ package io.faro.server.repair;
 import io.faro.core.Durability;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.server.repair.RepairPolicy.Goal;
 import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
+import io.faro.storage.ReadControl;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
@@ -36,7 +38,8 @@ final class GroupCopier {
   private final StoredGroup group;
   private final Goal goal;
   private final boolean leaving;
-  private final PeerClient.MapHashes hashes;
+  private PeerClient.MapHashes hashes;
+  private ReadControl listing = ReadControl.SAFE_COPIES;
   private boolean listingIncomplete;
   private String lastProblem = "no live server in another domain";
 
@@ -57,7 +60,23 @@ final class GroupCopier {
 
   /** Completes when every block that the store had at the start meets the goal. */
   CompletableFuture<Void> run() {
-    return goal.copyCount() == 0 ? CompletableFuture.completedFuture(null) : copyFrom(0);
+    return goal.copyCount() == 0
+        ? CompletableFuture.completedFuture(null)
+        : copyFrom(0).thenCompose(ignored -> copyUnsafeBlocks()).thenRun(this::finishPass);
+  }
+
+  /**
+   * Copies the blocks that are readable, but damaged or on a failed disk. This server's copy of
+   * them does not count, so their receiver must check the group.
+   */
+  private CompletableFuture<Void> copyUnsafeBlocks() {
+    if (!listingIncomplete) {
+      return CompletableFuture.completedFuture(null);
+    }
+    listingIncomplete = false;
+    listing = ReadControl.DEFAULT;
+    hashes = new PeerClient.MapHashes(ClusterMap.UNMATCHED_TOPOLOGY_HASH, hashes.failureHash());
+    return copyFrom(0);
   }
 
   private CompletableFuture<Void> copyFrom(long cursor) {
@@ -65,7 +84,7 @@ final class GroupCopier {
         List.of(group.placement().startPartition(), group.placement().endPartition());
     return context
         .store
-        .locate(new LocateQuery(group.getShuffle(), range, AttemptSet.ALL, 0, cursor))
+        .locate(new LocateQuery(group.getShuffle(), range, AttemptSet.ALL, 0, cursor), listing)
         .thenComposeAsync(
             page -> {
               page.inlineBlocks().release();
@@ -73,7 +92,7 @@ final class GroupCopier {
               CompletableFuture<Void> copied =
                   copyPage(new CopyTracker(page.entries(), group.placement(), goal));
               return page.nextCursor() == 0
-                  ? copied.thenRun(this::finishPass)
+                  ? copied
                   : copied.thenCompose(ignored -> copyFrom(page.nextCursor()));
             },
             context.loop);

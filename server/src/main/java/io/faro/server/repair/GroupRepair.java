@@ -5,7 +5,6 @@ import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Goal;
-import io.faro.storage.DiskStatus;
 import io.faro.storage.StoredGroup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -67,11 +66,9 @@ final class GroupRepair {
   }
 
   private CompletableFuture<Void> copyGroup(Goal goal) {
-    // A process that is no member may exit without its goal, so the receivers must check. They must
-    // also if this server's own copy may be on a failed disk.
+    // A process that is no member may exit without its goal, so the receivers must check.
     int topologyHash =
         map.findMember(self.serverId()) == null
-                || context.store().listDisks().stream().anyMatch(DiskStatus::hasUnsafeBlocks)
                 || RepairPolicy.countsTemporaryCandidate(watched, self, goal)
             ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
             : map.getTopologyHash();

@@ -198,13 +198,18 @@ public final class BatchWriter {
     if (segment.getLength() < disk.getMaxSegmentBytes()) {
       segments.markAppendable(segment);
     }
+    boolean recovered = false;
     for (int index = 0; index < batch.runs.size(); index++) {
       Run run = batch.runs.get(index).run();
       if (run.isDeleted()) {
         segment.addDeadBytes(run.getRecordBytes());
       } else {
+        recovered |= run.getDamage() != Run.Damage.NONE;
         segment.add(run, written.runOffsets.get(index));
       }
+    }
+    if (recovered) {
+      context.reportBlocksReturned("runs that had failed a read were moved");
     }
     (batch.kind == WriteKind.RELOCATION ? context.relocatedBytes : context.flushedBytes)
         .add(writtenBytes);

@@ -129,6 +129,10 @@ final class CopySelector {
                 .and(index -> !getQueue(index).isCongested())
                 .and(this::checkResponsive)
                 .or(isConnecting(ServerLink.CONNECT_WAIT)));
+    if (claimedIndex == NONE && delay == Delay.OVERDUE && skippedIsolated && !allowsIsolated) {
+      allowsIsolated = true;
+      return claimReplacement(delay, excluded);
+    }
     return claimedIndex != NONE && isReady(claimedIndex) ? claimedIndex : NONE;
   }
 
