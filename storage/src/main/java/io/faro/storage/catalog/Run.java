@@ -43,8 +43,11 @@ public final class Run {
 
   private Damage damage = Damage.NONE;
 
-  /** The disk's probe count when a read last failed. */
-  private int failureProbeCount;
+  /**
+   * The disk's probe count when a read last failed, modulo 65,536. An int would pad each run by 8
+   * bytes.
+   */
+  private short failureProbeCount;
 
   /** Replaced, never modified. */
   private volatile BitSet corruptEntries = NO_ENTRIES;
@@ -132,7 +135,7 @@ public final class Run {
     requireNonNull(segment)
         .addDamagedRuns((newDamage == Damage.NONE ? 0 : 1) - (damage == Damage.NONE ? 0 : 1));
     damage = newDamage;
-    failureProbeCount = segment.getDisk().getProbeCount();
+    failureProbeCount = (short) segment.getDisk().getProbeCount();
   }
 
   /** Returns whether reads omit the run. */
@@ -170,7 +173,7 @@ public final class Run {
     return disk.isOffline()
         || (damage == Damage.READ_ERROR
             && disk.isFailed()
-            && failureProbeCount == disk.getProbeCount());
+            && failureProbeCount == (short) disk.getProbeCount());
   }
 
   public int getRecordBytes() {

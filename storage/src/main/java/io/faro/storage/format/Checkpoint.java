@@ -31,4 +31,9 @@ public record Checkpoint(
 
   /** The position of a run's record. */
   public record RunAddress(long segmentId, long offset) {}
+
+  public Checkpoint withoutSegments() {
+    return new Checkpoint(
+        sequence, stoppedIncarnation, diskIds, watermarks, List.of(), damagedRuns);
+  }
 }

@@ -17,7 +17,6 @@ import java.util.zip.CRC32C;
 
 /** Reads a {@link Checkpoint} of any size through a window of fixed size. Not thread-safe. */
 public final class CheckpointDecoder {
-  private static final BitSet NO_ENTRIES = new BitSet(0);
   private static final int INCARNATION_OFFSET = Formats.PREFIX_BYTES + Long.BYTES;
   private static final int HEAD_BYTES = INCARNATION_OFFSET + Long.BYTES;
 
@@ -113,7 +112,7 @@ public final class CheckpointDecoder {
     return new StoredRun(
         offset,
         descriptor,
-        corruptEntries.length == 0 ? NO_ENTRIES : BitSet.valueOf(corruptEntries));
+        corruptEntries.length == 0 ? StoredRun.NO_ENTRIES : BitSet.valueOf(corruptEntries));
   }
 
   private RunAddress decodeRunAddress() throws IOException {

@@ -30,6 +30,12 @@ public record RunDescriptor(
     return RecordHeader.getRecordBytes(indexBytes, summary.dataBytes());
   }
 
+  /** Lets runs share one instance of their equal placements. */
+  RunDescriptor withPlacement(GroupPlacement shared) {
+    return new RunDescriptor(
+        runId, applicationId, shared, singleCopy, summary, indexBytes, directoryChecksum);
+  }
+
   void encode(ByteBuffer buffer) {
     buffer.putLong(runId).putLong(applicationId).putInt(placement.shuffleId());
     buffer.putInt(placement.startPartition()).putInt(placement.endPartition());

@@ -1,11 +1,13 @@
 package io.faro.storage.format;
 
+import io.faro.core.placement.GroupPlacement;
 import io.faro.storage.file.FileAccess.OpenFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Lists the runs in a segment from their headers. After padding or a corrupt header it searches for
@@ -29,6 +31,7 @@ public final class SegmentScanner {
       throws IOException {
     List<StoredRun> runs = new ArrayList<>();
     List<StoredRun> suspectRuns = new ArrayList<>();
+    Map<GroupPlacement, GroupPlacement> placements = new HashMap<>();
     ByteBuffer window = ByteBuffer.allocate(WINDOW_BYTES).limit(0);
     long windowOffset = 0;
     long durableOffset = startOffset;
@@ -50,7 +53,13 @@ public final class SegmentScanner {
           durableOffset = Math.max(durableOffset, header.durableOffset());
           valid = offset + byteCount <= endOffset;
           if (valid && run != null) {
-            (header.damaged() ? suspectRuns : runs).add(new StoredRun(offset, run, new BitSet(0)));
+            (header.damaged() ? suspectRuns : runs)
+                .add(
+                    new StoredRun(
+                        offset,
+                        run.withPlacement(
+                            placements.computeIfAbsent(run.placement(), first -> first)),
+                        StoredRun.NO_ENTRIES));
           }
         } catch (CorruptDataException e) {
           valid = false;

@@ -8,4 +8,7 @@ import java.util.BitSet;
  * @param offset of its record
  * @param corruptEntries the index entries whose blocks are known to be corrupt; never modified
  */
-public record StoredRun(long offset, RunDescriptor descriptor, BitSet corruptEntries) {}
+public record StoredRun(long offset, RunDescriptor descriptor, BitSet corruptEntries) {
+  /** Shared by the runs without a corrupt block. */
+  static final BitSet NO_ENTRIES = new BitSet(0);
+}

@@ -54,10 +54,9 @@ final class DiskRecovery {
    * @param checkpointSequence that of the checkpoint that lists it, or 0 if a scan found it
    * @param unverified it may be torn, and an I/O error prevented its verification or its sync
    */
-  record FoundRun(
-      long runId, Segment segment, StoredRun stored, long checkpointSequence, boolean unverified) {
-    FoundRun(Segment segment, StoredRun stored, long checkpointSequence, boolean unverified) {
-      this(stored.descriptor().runId(), segment, stored, checkpointSequence, unverified);
+  record FoundRun(Segment segment, StoredRun stored, long checkpointSequence, boolean unverified) {
+    long getRunId() {
+      return stored.descriptor().runId();
     }
   }
 
@@ -67,7 +66,7 @@ final class DiskRecovery {
   /** The length of each segment whose runs are all listed. Any other keeps its own. */
   final Map<Segment, Long> scannedLengths = new HashMap<>();
 
-  final List<FoundRun> runs = new ArrayList<>();
+  private List<FoundRun> runs = new ArrayList<>();
   final List<String> problems = new ArrayList<>();
   Checkpoint checkpoint = Checkpoint.EMPTY;
 
@@ -103,6 +102,13 @@ final class DiskRecovery {
     return recovery;
   }
 
+  /** Returns the runs once, and keeps no reference, so that the heap of each can be reused. */
+  List<FoundRun> takeRuns() {
+    List<FoundRun> taken = runs;
+    runs = new ArrayList<>();
+    return taken;
+  }
+
   /**
    * Makes the checkpoint of a planned stop an ordinary one, without rewriting its runs. An ordinary
    * one is synced too: after a crash, a power loss could still bring back the claim that it
@@ -136,6 +142,7 @@ final class DiskRecovery {
   private void readSegments() throws IOException {
     Map<Long, SegmentEntry> entries = new LinkedHashMap<>();
     checkpoint.segments().forEach(entry -> entries.put(entry.segmentId(), entry));
+    checkpoint = checkpoint.withoutSegments();
     for (String name : disk.io.list()) {
       OptionalLong id = FileNames.parseSegmentId(name);
       if (id.isPresent()) {

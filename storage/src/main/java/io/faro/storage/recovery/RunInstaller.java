@@ -12,6 +12,7 @@ import io.faro.storage.format.Checkpoint.Watermark;
 import io.faro.storage.format.RunDescriptor;
 import io.faro.storage.recovery.DiskRecovery.FoundRun;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -45,25 +46,29 @@ final class RunInstaller {
     for (DiskRecovery recovery : found) {
       recovery.segments.forEach(segments::add);
       applyCheckpoint(recovery);
-      runs.addAll(recovery.runs);
+      runs.addAll(recovery.takeRuns());
       newestSequence = Math.max(newestSequence, recovery.checkpoint.sequence());
     }
     runs.sort(
-        Comparator.comparingLong(FoundRun::runId)
+        Comparator.comparingLong(FoundRun::getRunId)
             .thenComparingLong(run -> -run.checkpointSequence()));
     if (!runs.isEmpty()) {
-      catalog.reserveRunId(runs.get(runs.size() - 1).runId());
+      catalog.reserveRunId(runs.get(runs.size() - 1).getRunId());
     }
     long blockCount = 0;
     FoundRun first = null;
-    for (FoundRun run : runs) {
-      boolean duplicateId = first != null && first.runId() == run.runId();
+    // Each found run is released as it is installed, so a start needs little more heap than the
+    // catalog.
+    Collections.reverse(runs);
+    while (!runs.isEmpty()) {
+      FoundRun run = runs.remove(runs.size() - 1);
+      boolean duplicateId = first != null && first.getRunId() == run.getRunId();
       boolean isFinal = stopped && first != null && first.checkpointSequence() == newestSequence;
       if (isDeleted(run) || (first != null && duplicateId && supersedes(first, run, isFinal))) {
         continue;
       }
       // Different runs also share an id if a disk was absent while ids were allocated.
-      installRun(run, duplicateId ? catalog.allocateRunId() : run.runId());
+      installRun(run, duplicateId ? catalog.allocateRunId() : run.getRunId());
       first = duplicateId ? first : run;
       blockCount += run.stored().descriptor().summary().blockCount();
     }
@@ -78,9 +83,9 @@ final class RunInstaller {
   boolean installLater(DiskRecovery recovery) {
     applyCheckpoint(recovery);
     List<FoundRun> runs =
-        recovery.runs.stream()
+        recovery.takeRuns().stream()
             .filter(run -> !isDeleted(run) && !hasSafeCopy(run))
-            .sorted(Comparator.comparingLong(FoundRun::runId))
+            .sorted(Comparator.comparingLong(FoundRun::getRunId))
             .toList();
     runs.forEach(run -> installRun(run, catalog.allocateRunId()));
     finishSegments(recovery);
@@ -118,7 +123,7 @@ final class RunInstaller {
 
   private boolean hasSafeCopy(FoundRun found) {
     Shuffle shuffle = findShuffle(found);
-    Run run = shuffle == null ? null : shuffle.findRun(found.runId());
+    Run run = shuffle == null ? null : shuffle.findRun(found.getRunId());
     return run != null
         && run.getSegment() != null
         && run.isSafeCopy()
