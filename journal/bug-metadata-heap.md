@@ -11,6 +11,10 @@ through a window of 256 KiB, in the same format.
 
 Merging small runs would raise the limit, but can move blocks behind a reader's paging cursor. Forwarded pushes carry the servers' credential, so repair is not exempt.
 
+**Starting again.** Streaming alone was not enough; recovery also releases each found run as it installs it. With a heap of 128 MiB and a store that 0.2.0 had filled,
+0.2.0 cannot open 400,000 runs, and this version opens 550,000 runs or 159,500 shuffles. At 620,000 runs, where 0.2.0 ran out of heap before any checkpoint, it still
+needs a larger heap. Its own limit at that heap is about 72,000 runs.
+
 **Tests.** `HeapBudgetTest`, `CheckpointTest`.
 
 **Cost.** With the default heap an application has at most 2.7 million runs on a server. The charges are estimates from the objects' layout.

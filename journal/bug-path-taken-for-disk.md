@@ -14,6 +14,8 @@ An empty directory is not formatted while a mount is absent that `/etc/fstab` li
 [disk-safety.md](disk-safety.md) left. A manual mount or a mount unit is still not noticed there.
 
 **On the way.** The first check read `identity`. On the tests' throttled disks each such read queues behind other transfers, so the id is now in the name of the file's copy.
+A reviewer (a model) got past the check of the mount with the unassigned identity that a refused start leaves. `faro disk add` now ignores it, as a start does.
+A drained added disk is no longer inspected at a start, because it may have gone to another server.
 
 **Tests.** `DiskReplacementTest`, `MountTablesTest`, `AdminClientTest`.
 

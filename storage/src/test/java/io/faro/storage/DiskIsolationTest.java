@@ -73,6 +73,23 @@ class DiskIsolationTest extends StoreFixture {
   }
 
   @Test
+  void aFullDiskCompactsRunsThatOnceFailedARead() {
+    directories = List.of(firstDisk);
+    open();
+    appendAttempts(SHUFFLE, 0, 2);
+    appendAttempts(new ShuffleKey(8, 1), 0, 2);
+    restart();
+    files.setFault(firstDisk, Fault.SEGMENT_READS_FAIL);
+    assertThat(readAll(SHUFFLE)).isEmpty();
+    files.clearFaults();
+    files.fixedSpace = new Space(1L << 40, 512 << 20);
+
+    store.deleteApplication(8);
+
+    waitUntil(() -> store.getStatistics().relocatedBytes() > 0);
+  }
+
+  @Test
   void deletesSegmentsWhileAStopCannotFlush() {
     directories = List.of(firstDisk);
     open();

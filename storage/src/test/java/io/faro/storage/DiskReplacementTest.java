@@ -168,6 +168,38 @@ class DiskReplacementTest extends StoreFixture {
   }
 
   @Test
+  void aStrayIdentityBelowAMountPointIsNoDisk() throws IOException {
+    open();
+    crash();
+    Path belowMount = unmount(firstDisk);
+    unmount(secondDisk);
+    files.mountPoints.add(firstDisk);
+    open();
+    store.assignIdentity(new ServerIdentity("cluster", 1)).join();
+    stop(5);
+    mount(belowMount, firstDisk);
+    files.mountPoints.clear();
+    open();
+
+    assertThatThrownBy(() -> store.addDisk(firstDisk).join()).hasMessageContaining("not mounted");
+  }
+
+  @Test
+  void startsAfterADrainedAddedDiskWasGivenToAnotherServer() throws IOException {
+    Path foreign = createForeignDisk();
+    directories = List.of(secondDisk);
+    open();
+    store.assignIdentity(new ServerIdentity("cluster", 1)).join();
+    store.addDisk(firstDisk).join();
+    drainFirstDisk();
+    mount(foreign, firstDisk);
+
+    restart();
+
+    assertThat(store.listDisks()).hasSize(1);
+  }
+
+  @Test
   void formatsNoDirectoryWhoseConfiguredMountIsAbsent() {
     files.absentMounts.add(secondDisk);
 

@@ -172,8 +172,15 @@ public final class DiskSet {
         .thenApply(inspections -> context.lock.call(() -> identifyDisks(inspections, problems)));
   }
 
+  /** Creates, locks and reads a directory that is being added. */
+  public CompletableFuture<Inspection> inspectForAddition(Disk disk) {
+    return inspect(disk, /* create= */ true)
+        .thenApply(
+            inspection -> inspection.ignoreStrayIdentity(context.lock.call(this::listEntries)));
+  }
+
   /** Locks and reads a directory. With {@code create}, an absent one is created first. */
-  public CompletableFuture<Inspection> inspect(Disk disk, boolean create) {
+  private CompletableFuture<Inspection> inspect(Disk disk, boolean create) {
     return disk.io.submit(disk.io.maintenance, () -> Inspection.read(disk, create)).result();
   }
 
@@ -402,9 +409,14 @@ public final class DiskSet {
   private CompletableFuture<List<Inspection>> inspectAdded(
       List<Inspection> configured, List<String> problems) {
     List<Path> directories =
-        getLatestEntries(configured).stream()
-            .filter(DiskEntry::added)
+        // Any list counts, because generations do not order lists that were used apart.
+        configured.stream()
+            .map(Inspection::identity)
+            .filter(Objects::nonNull)
+            .flatMap(file -> file.disks().stream())
+            .filter(entry -> entry.added() && entry.drainState() != DrainState.DRAINED)
             .map(entry -> Path.of(entry.directory()))
+            .distinct()
             .filter(directory -> find(directory) == null)
             .toList();
     return inspectAll(directories, problems)
@@ -507,24 +519,12 @@ public final class DiskSet {
     return displaced;
   }
 
-  /** A start without the mounts leaves unassigned identity files below the mount points. */
   private static List<Inspection> ignoreStrayIdentities(
       List<Inspection> inspections, List<DiskEntry> entries) {
     if (inspections.stream().allMatch(inspection -> inspection.owners().isEmpty())) {
       return inspections;
     }
-    return inspections.stream()
-        .map(
-            inspection -> {
-              IdentityFile file = inspection.identity();
-              return file != null
-                      && inspection.owners().isEmpty()
-                      && entries.stream().noneMatch(entry -> entry.diskId() == file.diskId())
-                  ? new Inspection(
-                      inspection.disk(), null, List.of(), false, inspection.hasSegments())
-                  : inspection;
-            })
-        .toList();
+    return inspections.stream().map(inspection -> inspection.ignoreStrayIdentity(entries)).toList();
   }
 
   private static List<DiskEntry> getLatestEntries(List<Inspection> inspections) {

@@ -3,6 +3,7 @@ package io.faro.storage.disk;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.format.FileNames;
 import io.faro.storage.format.IdentityFile;
+import io.faro.storage.format.IdentityFile.DiskEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -53,6 +54,15 @@ public record Inspection(
         owners,
         identity != null || names.contains(FileNames.IDENTITY) || !owners.isEmpty(),
         names.stream().anyMatch(name -> FileNames.parseSegmentId(name).isPresent()));
+  }
+
+  /** A start without the mounts leaves unassigned identity files below the mount points. */
+  Inspection ignoreStrayIdentity(List<DiskEntry> entries) {
+    return identity != null
+            && owners.isEmpty()
+            && entries.stream().noneMatch(entry -> entry.diskId() == identity.diskId())
+        ? new Inspection(disk, null, List.of(), false, hasSegments)
+        : this;
   }
 
   private static void checkExists(Disk disk) throws IOException {

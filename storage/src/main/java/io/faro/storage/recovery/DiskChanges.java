@@ -123,7 +123,7 @@ public final class DiskChanges {
   /** {@code listed} is whether the path stays in the list of disks after a failure. */
   private CompletableFuture<Void> attachDisk(Disk disk, boolean listed) {
     return disks
-        .inspect(disk, /* create= */ true)
+        .inspectForAddition(disk)
         .thenCompose(
             inspection -> {
               context.lock.run(() -> disks.checkAdoptable(inspection));

@@ -115,20 +115,24 @@ public final class Compactor {
     if (relocating || checkpointer.claimsStop()) {
       return;
     }
+    // Runs that have failed a read go last and singly, so that they hold up no other.
+    if (!relocateFirst(Compactor::isIntact, Integer.MAX_VALUE)) {
+      relocateFirst(run -> !run.isUnreadable(), 1);
+    }
+  }
+
+  private boolean relocateFirst(Predicate<Run> filter, int maxRunCount) {
     // A planned stop leaves the disks to its flush, unless that needs the space.
-    if (!checkpointer.isStopped() && relocateFirstDue(Compactor::isIntact, Integer.MAX_VALUE)) {
-      return;
+    if (!checkpointer.isStopped() && relocateFirstDue(filter, maxRunCount)) {
+      return true;
     }
     for (Disk disk : disks.getDisks()) {
-      Segment segment = isShortOfSpace(disk) ? findEmptiestSegment(disk) : null;
-      if (segment != null && relocateRuns(segment, Compactor::isIntact, Integer.MAX_VALUE)) {
-        return;
+      Segment segment = isShortOfSpace(disk) ? findEmptiestSegment(disk, filter) : null;
+      if (segment != null && relocateRuns(segment, filter, maxRunCount)) {
+        return true;
       }
     }
-    // Runs that have failed a read go last and singly, so that they hold up no other.
-    if (!checkpointer.isStopped()) {
-      relocateFirstDue(run -> !run.isUnreadable(), 1);
-    }
+    return false;
   }
 
   private boolean relocateFirstDue(Predicate<Run> filter, int maxRunCount) {
@@ -153,14 +157,14 @@ public final class Compactor {
   }
 
   /** Returns the segment with the largest dead fraction that is worth compacting, or null. */
-  private @Nullable Segment findEmptiestSegment(Disk disk) {
+  private @Nullable Segment findEmptiestSegment(Disk disk, Predicate<Run> filter) {
     return segments.getSegments(disk).stream()
         // The copy has padding and a commit record of its own.
         .filter(
             segment ->
                 (segment.getDeadBytes() - 2L * ALIGNMENT) * MAX_COPIED_BYTES_PER_FREED_BYTE
                     >= segment.getLiveBytes())
-        .filter(segment -> segment.getLiveBytes() > 0 && canEmpty(segment))
+        .filter(segment -> segment.getLiveBytes() > 0 && canEmpty(segment, filter))
         .max(
             Comparator.comparingDouble(
                 segment -> (double) segment.getDeadBytes() / segment.getLiveBytes()))
@@ -168,7 +172,7 @@ public final class Compactor {
   }
 
   /** A segment frees its space only once it is empty, so a partial copy would only cost space. */
-  private boolean canEmpty(Segment segment) {
+  private boolean canEmpty(Segment segment, Predicate<Run> filter) {
     long writableBytes =
         disks.getDisks().stream()
             .mapToLong(
@@ -176,7 +180,7 @@ public final class Compactor {
             .sum();
     return segment.getLiveBytes() <= writableBytes
         && !segment.isUnscanned()
-        && segment.getRuns().stream().allMatch(Compactor::isIntact);
+        && segment.getRuns().stream().allMatch(filter);
   }
 
   private boolean needsRelocation(Segment segment) {
@@ -184,7 +188,9 @@ public final class Compactor {
     return disk.isDraining()
         || disk.isHung()
         || disk.isFailed()
-        || (isMostlyDead(segment) && isCompactionDue(segment) && canEmpty(segment));
+        || (isMostlyDead(segment)
+            && isCompactionDue(segment)
+            && canEmpty(segment, Compactor::isIntact));
   }
 
   private boolean isMostlyDead(Segment segment) {
