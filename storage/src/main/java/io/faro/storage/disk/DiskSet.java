@@ -14,10 +14,8 @@ import io.faro.storage.format.IdentityFile.DrainState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -162,16 +160,6 @@ public final class DiskSet {
     }
   }
 
-  /**
-   * Locks and identifies the configured directories and those that were added earlier. Returns the
-   * usable disks, and appends to {@code problems} why the others are not.
-   */
-  public CompletableFuture<List<Disk>> open(List<String> problems) {
-    return inspectAll(context.settings.directories(), problems)
-        .thenCompose(configured -> context.lock.call(() -> inspectAdded(configured, problems)))
-        .thenApply(inspections -> context.lock.call(() -> identifyDisks(inspections, problems)));
-  }
-
   /** Creates, locks and reads a directory that is being added. */
   public CompletableFuture<Inspection> inspectForAddition(Disk disk) {
     return inspect(disk, /* create= */ true)
@@ -180,7 +168,7 @@ public final class DiskSet {
   }
 
   /** Locks and reads a directory. With {@code create}, an absent one is created first. */
-  private CompletableFuture<Inspection> inspect(Disk disk, boolean create) {
+  CompletableFuture<Inspection> inspect(Disk disk, boolean create) {
     return disk.io.submit(disk.io.maintenance, () -> Inspection.read(disk, create)).result();
   }
 
@@ -341,12 +329,12 @@ public final class DiskSet {
         disk.id, disk.directory.toString(), disk.added, disk.drainState, disk.recordedMountPoint);
   }
 
-  private boolean isConfigured(Disk disk) {
+  boolean isConfigured(Disk disk) {
     return context.settings.directories().contains(disk.directory);
   }
 
   /** Gives an inspected disk its id. */
-  private void adopt(Inspection inspection) {
+  void adopt(Inspection inspection) {
     checkAdoptable(inspection);
     IdentityFile file = inspection.identity();
     Disk disk = inspection.disk();
@@ -357,7 +345,7 @@ public final class DiskSet {
   }
 
   /** Keeps the entry of a disk that may have blocks, and whose path is taken or not in use. */
-  private void listAbsentDisk(DiskEntry entry) {
+  void listAbsentDisk(DiskEntry entry) {
     if (entry.drainState().mayHaveBlocks()) {
       Path path = Path.of(entry.directory());
       String suffix = ".absent-" + HexFormat.of().toHexDigits(entry.diskId());
@@ -365,7 +353,7 @@ public final class DiskSet {
     }
   }
 
-  private static void assignEntry(Disk disk, DiskEntry entry) {
+  static void assignEntry(Disk disk, DiskEntry entry) {
     disk.id = entry.diskId();
     disk.drainState = entry.drainState();
     if (!disk.identified) {
@@ -382,7 +370,7 @@ public final class DiskSet {
     return disks.stream().filter(disk -> disk.id != 0).map(DiskSet::toEntry).toList();
   }
 
-  private void checkIdentity(ServerIdentity other, String source) {
+  void checkIdentity(ServerIdentity other, String source) {
     if (identity.equals(ServerIdentity.UNASSIGNED)) {
       identity = other;
     } else if (!other.equals(ServerIdentity.UNASSIGNED) && !other.equals(identity)) {
@@ -395,146 +383,5 @@ public final class DiskSet {
                   identity.serverId(),
                   identity.clusterId()));
     }
-  }
-
-  private CompletableFuture<List<Inspection>> inspectAll(
-      List<Path> directories, List<String> problems) {
-    return StorageFutures.collectSuccesses(
-        directories.stream()
-            .map(directory -> inspect(create(directory), /* create= */ false))
-            .toList(),
-        failure -> recordProblem(failure, problems));
-  }
-
-  private CompletableFuture<List<Inspection>> inspectAdded(
-      List<Inspection> configured, List<String> problems) {
-    List<Path> directories =
-        // Any list counts, because generations do not order lists that were used apart.
-        configured.stream()
-            .map(Inspection::identity)
-            .filter(Objects::nonNull)
-            .flatMap(file -> file.disks().stream())
-            .filter(entry -> entry.added() && entry.drainState() != DrainState.DRAINED)
-            .map(entry -> Path.of(entry.directory()))
-            .distinct()
-            .filter(directory -> find(directory) == null)
-            .toList();
-    return inspectAll(directories, problems)
-        .thenApply(
-            added -> {
-              List<Inspection> inspections = new ArrayList<>(configured);
-              inspections.addAll(added);
-              return inspections;
-            });
-  }
-
-  private List<Disk> identifyDisks(List<Inspection> found, List<String> problems) {
-    List<DiskEntry> entries = getLatestEntries(found);
-    List<Inspection> inspections = ignoreStrayIdentities(found, entries);
-    inspections.stream().filter(inspection -> inspection.identity() != null).forEach(this::adopt);
-    disks.forEach(disk -> disk.added = !isConfigured(disk));
-    List<DiskEntry> unassignedEntries = assignEntries(entries);
-    for (Inspection inspection : inspections) {
-      Disk disk = inspection.disk();
-      if (disk.identified) {
-        continue;
-      }
-      if (disk.id == 0) {
-        adopt(inspection);
-      } else if (inspection.formatted()) {
-        inspection.owners().forEach(owner -> checkIdentity(owner, disk.directory.toString()));
-        disk.identified = true;
-      } else if (disk.drainState.mayHaveBlocks()) {
-        problems.add(
-            "data directory %s has no identity file: mount its disk, or run 'faro disk add'"
-                .formatted(disk.directory));
-      }
-    }
-    // Without a registered server's list of disks, an unusable one may be the one with the blocks.
-    if ((entries.isEmpty() || identity.equals(ServerIdentity.UNASSIGNED))
-        && disks.stream().anyMatch(disk -> disk.id == 0)) {
-      throw new StorageException(
-          "a server without an identity needs all its data directories: " + problems);
-    }
-    inspections.stream()
-        .filter(DiskSet::needsAnotherDrain)
-        .forEach(inspection -> inspection.disk().drainState = DrainState.DRAINING);
-    List.copyOf(disks).stream()
-        .filter(disk -> disk.added && (disk.id == 0 || !disk.drainState.mayHaveBlocks()))
-        .forEach(this::remove);
-    for (DiskEntry entry : unassignedEntries) {
-      listAbsentDisk(entry);
-      problems.add(
-          "the disk of %s is in no data directory: run 'faro disk add' on it, or give up its blocks with 'faro disk drain --force'"
-              .formatted(entry.directory()));
-    }
-    return disks.stream()
-        .filter(disk -> disk.identified && disk.drainState != DrainState.DRAINED)
-        .toList();
-  }
-
-  /**
-   * Returns whether a disk that is listed as discarded or drained may have blocks. One that has not
-   * recorded its own drain may have taken writes since, while the disks that did were absent.
-   */
-  private static boolean needsAnotherDrain(Inspection inspection) {
-    Disk disk = inspection.disk();
-    IdentityFile file = inspection.identity();
-    boolean confirmed =
-        file != null
-            && file.disks().stream()
-                .anyMatch(
-                    entry -> entry.diskId() == disk.id && entry.drainState() == DrainState.DRAINED);
-    return disk.identified
-        && (disk.drainState == DrainState.DISCARDED
-            || (disk.drainState == DrainState.DRAINED && inspection.hasSegments() && !confirmed));
-  }
-
-  /**
-   * A disk is known by its id wherever it is mounted. An absent one gets its own path, or one that
-   * another disk has left. Returns the entries of disks that may have blocks and got no path.
-   */
-  private List<DiskEntry> assignEntries(List<DiskEntry> entries) {
-    List<DiskEntry> displaced = new ArrayList<>();
-    List<Disk> vacated = new ArrayList<>();
-    for (DiskEntry entry : entries) {
-      Disk disk = disks.stream().filter(found -> found.id == entry.diskId()).findAny().orElse(null);
-      Disk atPath = find(Path.of(entry.directory()));
-      boolean pathVacant = atPath != null && atPath.id == 0;
-      if (disk != null) {
-        assignEntry(disk, entry);
-        disk.listed = !disk.isDraining();
-        if (pathVacant) {
-          vacated.add(atPath);
-        }
-      } else if (atPath != null && pathVacant) {
-        assignEntry(atPath, entry);
-      } else if (entry.drainState().mayHaveBlocks()) {
-        displaced.add(entry);
-      }
-    }
-    while (!displaced.isEmpty() && !vacated.isEmpty()) {
-      assignEntry(vacated.remove(0), displaced.remove(0));
-    }
-    return displaced;
-  }
-
-  private static List<Inspection> ignoreStrayIdentities(
-      List<Inspection> inspections, List<DiskEntry> entries) {
-    if (inspections.stream().allMatch(inspection -> inspection.owners().isEmpty())) {
-      return inspections;
-    }
-    return inspections.stream().map(inspection -> inspection.ignoreStrayIdentity(entries)).toList();
-  }
-
-  private static List<DiskEntry> getLatestEntries(List<Inspection> inspections) {
-    return inspections.stream()
-        .map(Inspection::identity)
-        .filter(Objects::nonNull)
-        .max(
-            Comparator.comparing(IdentityFile::isAssigned)
-                .thenComparingLong(IdentityFile::generation))
-        .map(IdentityFile::disks)
-        .orElse(List.of());
   }
 }

@@ -7,6 +7,7 @@ import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.SegmentTable;
 import io.faro.storage.context.StorageFutures;
 import io.faro.storage.context.StoreContext;
+import io.faro.storage.disk.DiskDiscovery;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.handoff.BufferHandoff;
@@ -52,7 +53,7 @@ public final class Recovery {
   public CompletableFuture<RecoveryResult> recoverAll() {
     long startNanos = context.platform.getNanoTime();
     List<String> problems = Collections.synchronizedList(new ArrayList<>());
-    return disks
+    return new DiskDiscovery(context, disks)
         .open(problems)
         .thenCompose(
             identified ->
