@@ -31,8 +31,11 @@ class DiskFaultRepairTest extends ClusterFixture {
     hideBlockOnFirstServer();
 
     coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    // The passes end without the hidden block, for which the heartbeats still count one byte.
     waitUntil(
-        () -> coordinator.knowsCurrentMap(1) && cluster.getStatus(1).underReplicatedBytes() == 0);
+        () ->
+            coordinator.knowsCurrentMap(1)
+                && coordinator.getHeartbeat(1).getUnderReplicatedBytes() == 1);
     cluster.getFiles(1).setFailingReads(false);
     waitUntil(() -> coordinator.isFullyReplicated(1));
 

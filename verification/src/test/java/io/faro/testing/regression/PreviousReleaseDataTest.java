@@ -6,8 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.client.BlockingReader;
 import io.faro.client.ClientOptions;
-import io.faro.client.DataLossException;
+import io.faro.client.DataUnavailableException;
 import io.faro.client.FaroClient;
+import io.faro.client.FaroException;
 import io.faro.client.LocationHint;
 import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
@@ -103,8 +104,7 @@ class PreviousReleaseDataTest {
           }
         }
       }
-      assertThatThrownBy(() -> readPartition(client, server, 2, 0))
-          .isInstanceOf(DataLossException.class);
+      assertDeletedShuffleIsUnreadable(server, keepCheckpoints);
     }
   }
 
@@ -121,6 +121,22 @@ class PreviousReleaseDataTest {
         .map(application -> application.getRegistration().getName())
         .containsExactly("golden");
     assertThat(state.getDeletions(APPLICATION_ID)).containsOnlyKeys(2);
+  }
+
+  /**
+   * Only a checkpoint names the deletion. Without it, and without a coordinator, the read times
+   * out.
+   */
+  private void assertDeletedShuffleIsUnreadable(ShuffleServer server, boolean hasCheckpoints)
+      throws IOException {
+    Map<String, String> options = hasCheckpoints ? Map.of() : Map.of("read.timeout", "5s");
+    try (FaroClient client = FaroClient.open(Configuration.parse(options, ClientOptions.ALL))) {
+      assertThatThrownBy(() -> readPartition(client, server, 2, 0))
+          .isExactlyInstanceOf(
+              hasCheckpoints ? FaroException.class : DataUnavailableException.class)
+          .hasMessageContaining(
+              hasCheckpoints ? "was deleted" : "attempt 0, 1, 2, 3 are unavailable");
+    }
   }
 
   private static String getContent(int shuffleId, int attemptId, int partition) {
