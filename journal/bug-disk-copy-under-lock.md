@@ -10,7 +10,8 @@ without a leader anyway, so this wait adds no dependency. The coordinator keeps 
 **What failed on the way.** The token first changed under any leader. A reviewer (a model) showed that a leader of 0.2.0 then paused the rollback of a canary that had been locked.
 It now changes only if the leader says that it records the number (`PlannedRestartTest.stopAfterAResumeNames...`).
 
-**What remains.** Under a leader before 0.2.1 the bug is unchanged. A copy from a planned stop passes as current if the next process never reached a leader, took writes, and was then restored from that copy.
+**What remains.** Under a leader before 0.2.1 the bug is unchanged. A copy from a planned stop passes as current if the next process never reached a leader, took writes, and was then restored from that copy
+(`diskCopyFromBeforeAnUnregisteredProcessStartsARepair`, expected to fail).
 
 **Tests.** `ServerIdentityTest.diskCopyFromAMaintenanceLockStartsARepair` failed before. `plannedRestartAfterAMaintenanceLockStartsNoRepair` guards the normal case.
 

@@ -16,7 +16,9 @@ Clients with an older map wrote to a process that had booted after its removal, 
 servers would be marked, and each `disk` slice would go to a second server or search the fleet. It would not help released clients either. The mark therefore depends on the peers, and is in the phase notice,
 where it steers the selection. A marker file for a finished decommission was not needed.
 
-**What remains.** A client that reaches only an isolated, removed server still writes to it. Its blocks are copied when the partition ends; a reader with a current map gets `DataLossException` until then.
+**What remains.** A client that reaches only an isolated, removed server still writes to it. Its blocks are copied when the partition ends; a reader with a current map gets `DataLossException` until then
+(`readWaitsForTheCopyFromARemovedServer...`, expected to fail). The same holds for the seconds in which any removed server copies its older `disk` blocks. The simulation's removals and replacements
+therefore allow a loss error with `disk` durability, and only the tests below check those blocks.
 
 **Tests.** In `ServerIdentityTest`: the five tests from `serverThatIsCutOff...` to `removedHostThatBoots...`, which failed before, and `lastServerTakesWritesWithoutAnyOtherNode`.
 

@@ -17,6 +17,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A buffer of 1,000 bytes, whose reserve is 100. An admitted push makes its bytes dirty at once.
@@ -204,6 +205,20 @@ class PushAdmissionTest {
     admission.failAllWaiters(new RpcException(ErrorCode.ERROR_CODE_SPLIT, "draining"));
     assertThat(unused).allMatch(CompletableFuture::isDone);
     assertThat(admission.getWaiterCount()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("a server cannot tell whether a writer has lost another server")
+  void doesNotStarveAnApplicationWithTheEndlessRedirectsOfAnother() {
+    fillBuffer(1, 2);
+    for (int index = 0; index < 1000; index++) {
+      request(1, 10, Kind.REDIRECT);
+    }
+    CompletableFuture<Reservation> ordinary = request(2, 10, Kind.ORDINARY);
+
+    flush(5000);
+
+    assertThat(ordinary).isCompleted();
   }
 
   @Test

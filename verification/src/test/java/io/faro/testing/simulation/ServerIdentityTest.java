@@ -11,10 +11,12 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server id denotes one history of disks, and a write to any other is noticed. */
 class ServerIdentityTest extends SimulationTestBase {
@@ -76,6 +78,25 @@ class ServerIdentityTest extends SimulationTestBase {
     cluster.waitUntil("the exit", server::isRemoved);
 
     assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @Test
+  @ExpectedToFail("readers do not wait for a server that the cluster has removed")
+  void readWaitsForTheCopyFromARemovedServerThatWasCutOffFromAllNodes() {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.DISK);
+    Runnable reconnect = cluster.cutOff(server, "coordinator", "server");
+    cluster.waitUntilDead(server);
+    cluster.removeServer(server);
+    cluster.getServers().forEach(member -> cluster.cutOff(member, "executor"));
+    Shuffle shuffle = writeInNewExecutor(handle);
+    runSeconds(3);
+
+    CompletableFuture<String> read = driver.startRead(shuffle);
+    runSeconds(30);
+    reconnect.run();
+
+    assertThat(cluster.await("the read", read)).isEqualTo("text");
   }
 
   @Test
@@ -198,6 +219,27 @@ class ServerIdentityTest extends SimulationTestBase {
     RepairMonitor monitor = newMonitor(handle);
     monitor.waitUntilRepaired();
     assertThat(monitor.getCheckedBlockCount()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("the coordinators know nothing of a process that never reached them")
+  void diskCopyFromBeforeAnUnregisteredProcessStartsARepair() {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.REPLICATED);
+    cluster.stopServer(server);
+    Runnable restore = server.getDisks().takeSnapshot();
+    Runnable reconnect = cluster.cutOff(server, "coordinator");
+    runSeconds(10);
+    writeInNewExecutor(handle);
+
+    server.suspendRestarts();
+    server.runAfterNextExit(restore);
+    cluster.stopServer(server);
+    reconnect.run();
+    runSeconds(2);
+    server.resumeRestarts();
+
+    newMonitor(handle).waitUntilRepaired();
   }
 
   @Test
