@@ -24,4 +24,7 @@ During a shortage, a driver now closes that connection after each renewal, and i
 **Tests.** `HostResolverTest`, `ClientLeaseTest.drivesMoreApplicationsThanItHasSockets`, and in `SocketLimitTest`: `waitsForSocketsInsteadOfUsingOtherServers`, `concurrentApplicationsShareTheSockets`, `recoversAtItsLimitFromAPauseOfAllServers`,
 `readsFromMoreServersThanItHasSockets` and `aSearchWithoutSocketsNamesNoAttempt`.
 
+**Not confirmed at full size.** The original case ended without a verdict in all three runs: on 4 cores of a busy machine, the client was behind before the pause.
+The second tester's case, with 4 servers, 60 applications and `ulimit -n 200`, passes with no server counted as down, no redirect and no single copy.
+
 **Cost.** With only one socket, a `replicated` write now waits, and no longer saves a single copy.
