@@ -17,5 +17,7 @@ Spark deletes what is unreachable. A query is still reachable at its own end, so
 **Tests.** `LongLivedApplicationIT.keepsShufflesOfReachableDataset` and `deletesUnreachableQueriesBeforeTheyFillTheQuota`. The latter replaces a test
 that required the deletion of referenced Datasets. The tester's case `empty-join-keeps-shuffle` and its control require the same, and so still fail.
 
+A Thrift server of Spark 3.5.5 answered 30 of 30 queries of about 26 MB each under a quota of 100 MiB, with 59 collections and no fallback. A Connect server was not run.
+
 **Cost.** A Dataset that the program references keeps all its shuffles, with both copies, where all finished queries together kept a tenth of the
 quota. Beyond the quota, new shuffles fall back. The driver pauses for up to three full collections for each tenth of the quota that it writes.
