@@ -35,23 +35,50 @@ def reorder_randomly(rows: Iterable[T]) -> list[T]:
 
 
 def check_deterministic_job(context: SparkContext, gate_directory: str) -> None:
-    """Each attempt has other batches, and other orders of rows and of the elements of sets and dicts."""
+    """Each attempt has other batches, and other orders of rows and of the elements of sets."""
     key_count = ID_COUNT // 8
     groups = (
         context.range(ID_COUNT, numSlices=2)
         .mapPartitions(reorder_randomly)
         .map(lambda id: (id % key_count, id))
         .aggregateByKey(
-            ({}, set()),
-            lambda group, id: ({**group[0], id: [Fraction(id, 3), id / 7]}, group[1] | {str(id)}),
-            lambda left, right: ({**left[0], **right[0]}, left[1] | right[1]),
+            set(),
+            lambda group, id: group | {(id, Fraction(id, 3), id / 7)},
+            set.union,
             numPartitions=6,
             # Most batches have no row for the last five partitions.
             partitionFunc=lambda key: 1 + key % 5 if key < 40 else 0,
         )
     )
     rows = wait_after_reading(groups, gate_directory).collect()
-    assert sorted(id for _, group in rows for id in group[0]) == list(range(ID_COUNT))
+    assert sorted(id for _, group in rows for id, _, _ in group) == list(range(ID_COUNT))
+
+
+def check_job_with_lists_and_sums(context: SparkContext, gate_directory: str) -> None:
+    """The second shuffle's lists and float sums depend on the order in which the first is read."""
+    totals = (
+        context.range(ID_COUNT, numSlices=4)
+        .map(lambda id: (id % 97, id))
+        .groupByKey(2)
+        .map(lambda group: (group[0] % 8, (list(group[1]), sum(1 / (id + 1) for id in group[1]))))
+        .reduceByKey(lambda left, right: (left[0] + right[0], left[1] + right[1]), 4)
+    )
+    rows = wait_after_reading(totals, gate_directory).collect()
+    assert sorted(id for _, total in rows for id in total[0]) == list(range(ID_COUNT))
+
+
+def check_take(context: SparkContext) -> None:
+    """The shuffle is lost between the first and the second job of one take."""
+    ids = context.range(ID_COUNT, numSlices=2).map(lambda id: (random.SystemRandom().random(), id)).partitionBy(3)
+    spark_context = context._jsc.sc()
+    context.runJob(ids, list, [0])
+    spark_context.env().mapOutputTracker().unregisterAllMapAndMergeOutput(spark_context.newShuffleId() - 1)
+    try:
+        context.runJob(ids, list, [1, 2])
+        raise AssertionError("the second job has read other records without an error")
+    except Py4JJavaError as error:
+        assert "is nondeterministic" in str(error), error
+    assert sorted(id for _, id in ids.take(ID_COUNT + 1)) == list(range(ID_COUNT))
 
 
 def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> None:
@@ -75,3 +102,5 @@ if __name__ == "__main__":
     with SparkContext() as spark_context:
         check_deterministic_job(spark_context, sys.argv[1])
         check_nondeterministic_job(spark_context, sys.argv[2])
+        check_job_with_lists_and_sums(spark_context, sys.argv[3])
+        check_take(spark_context)

@@ -92,6 +92,21 @@ class BuiltInParityIT {
   }
 
   @Test
+  void shufflesRecordsThatReferenceAShuffledRdd() {
+    spark.runApplication(
+        (session, context) -> {
+          JavaPairRDD<Integer, String> shuffled = shuffle(createIntegers(context, 4, 1), 2);
+          assertThat(
+                  shuffled
+                      .mapValues(value -> shuffled.rdd())
+                      .partitionBy(new HashPartitioner(3))
+                      .partitionBy(new HashPartitioner(4))
+                      .count())
+              .isEqualTo(4);
+        });
+  }
+
+  @Test
   void writerSpillsForAnotherThreadOfItsTask() {
     spark.runApplication(
         Map.of("spark.master", "local[1]"),

@@ -266,12 +266,14 @@ class LongLivedApplicationIT {
             (session, context) -> {
               JavaPairRDD<Integer, String> shuffled = shuffle(createIntegers(context, 900, 3), 2);
               assertComplete(shuffled, 900);
+              long fallbackCount = getFallbackCount(context);
               pauseGate.pass();
               assertComplete(shuffled, 900);
+              assertThat(getFallbackCount(context)).isEqualTo(fallbackCount + 1);
             });
     pauseGate.awaitArrivals(1, job);
     try {
-      pauseDriverBeyondItsLease(Leases::stopCoordinatorsAfterHeartbeats);
+      pauseDriverBeyondItsLease(Leases::stopCoordinatorsWhenServersAreEmpty);
       pauseGate.open();
       job.join();
     } finally {
@@ -361,9 +363,13 @@ class LongLivedApplicationIT {
 
   /** A class of its own, because the driver's JVM lacks the types of its lambdas. */
   private static final class Leases {
-    /** The servers learn of an expiry from the answer to a heartbeat. */
-    static void stopCoordinatorsAfterHeartbeats() {
-      LockSupport.parkNanos(Duration.ofSeconds(3).toNanos());
+    static void stopCoordinatorsWhenServersAreEmpty() {
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () ->
+                  cluster.getAdminClient().getStatus().getServersList().stream()
+                      .allMatch(server -> server.getLoad().getStoredBytes() == 0));
       cluster.getCoordinators().forEach(Nodes::killAndHold);
     }
 

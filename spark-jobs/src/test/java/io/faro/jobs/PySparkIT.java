@@ -32,6 +32,7 @@ class PySparkIT {
       throws Exception {
     Path firstGate = environment.createDirectory();
     Path secondGate = environment.createDirectory();
+    Path thirdGate = environment.createDirectory();
     Path directory = environment.createDirectory();
     Path logFile = directory.resolve("driver.log");
     ProcessBuilder builder =
@@ -39,7 +40,8 @@ class PySparkIT {
                 python,
                 Path.of("src/test/resources/recomputation.py").toAbsolutePath().toString(),
                 firstGate.toString(),
-                secondGate.toString())
+                secondGate.toString(),
+                thirdGate.toString())
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
@@ -67,6 +69,7 @@ class PySparkIT {
       var exit = process.onExit().orTimeout(5, TimeUnit.MINUTES);
       environment.eraseServersAtGate(new Gate(firstGate), 2, exit);
       environment.eraseServersAtGate(new Gate(secondGate), 2, exit);
+      environment.eraseServersAtGate(new Gate(thirdGate), 2, exit);
       assertThat(exit.join().exitValue()).as(Files.readString(logFile)).isZero();
     } finally {
       process.descendants().forEach(ProcessHandle::destroyForcibly);

@@ -4,6 +4,7 @@ import io.faro.client.FaroClient;
 import io.faro.core.config.Configuration;
 import io.faro.spark.codec.ChunkFormat;
 import io.faro.spark.driver.FaroDriver;
+import io.faro.spark.read.FallbackReader;
 import io.faro.spark.read.FaroShuffleReader;
 import io.faro.spark.read.MapOutputs;
 import io.faro.spark.shuffle.DigestMode;
@@ -101,8 +102,13 @@ public final class FaroShuffleManager extends SortShuffleManager {
     MapOutputs outputs = MapOutputs.load(faroHandle, range);
     if (faroHandle.getPlacement().isBuiltIn()) {
       ShuffleReader<K, C> reader =
-          super.getReader(
-              handle, startMapIndex, endMapIndex, startPartition, endPartition, context, metrics);
+          FallbackReader.create(
+              faroHandle.dependency(),
+              outputs,
+              range,
+              (startMap, endMap) ->
+                  super.getReader(
+                      handle, startMap, endMap, startPartition, endPartition, context, metrics));
       // Spark has taken its own snapshot, which is the pinned one only if nothing has changed
       // since.
       MapOutputs.load(faroHandle, range);

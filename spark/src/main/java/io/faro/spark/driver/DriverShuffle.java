@@ -26,7 +26,7 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
     this.placer = placer;
     this.attempts = attempts;
     this.content = new ShuffleContent(outputs);
-    this.queryResults = new QueryResults(outputs.shuffleId());
+    this.queryResults = new QueryResults();
   }
 
   int getId() {

@@ -8,8 +8,8 @@ import org.apache.spark.rdd.ZippedWithIndexRDD;
 
 /**
  * The RDDs that contain data from a shuffle which their dependencies do not show, and which Spark
- * cannot recompute: checkpoints, the offsets of {@code zipWithIndex}, and the broadcasts and
- * subquery results of a SQL plan. Confined to the scheduler's thread.
+ * cannot recompute: checkpoints, and the offsets of {@code zipWithIndex}. Confined to the
+ * scheduler's thread.
  */
 final class EmbeddedContent {
   private final ShuffleRegistry shuffles;
@@ -30,13 +30,13 @@ final class EmbeddedContent {
   }
 
   /** Records that {@code rdd} contains data from the given versions of shuffles. */
-  void addContent(RDD<?> rdd, Map<Integer, ContentChange> changesByShuffleId) {
+  private void addContent(RDD<?> rdd, Map<Integer, ContentChange> changesByShuffleId) {
     changesByShuffleId.forEach(
         changesByRdd.computeIfAbsent(rdd, ignored -> new HashMap<>())::putIfAbsent);
   }
 
   /** Returns the last change of each shuffle on which the root of {@code lineage} depends. */
-  Map<Integer, ContentChange> listChanges(Lineage lineage) {
+  private Map<Integer, ContentChange> listChanges(Lineage lineage) {
     Map<Integer, ContentChange> changes = new HashMap<>();
     for (RDD<?> rdd : lineage.getRdds()) {
       if (rdd.isCheckpointed()) {
@@ -72,14 +72,17 @@ final class EmbeddedContent {
               (shuffleId, change) -> {
                 if (lineage.getShuffleIds().contains(shuffleId)
                     && !change.equals(getLastChange(shuffleId))) {
-                  throw new ContentConflictException(
-                      getLastChange(shuffleId)
-                          .describeConflict(
-                              "a broadcast, subquery, checkpoint or zipWithIndex of this job has read",
-                              "Create the Dataset or RDD again"));
+                  throw createConflict(getLastChange(shuffleId));
                 }
               });
     }
+  }
+
+  static ContentConflictException createConflict(ContentChange change) {
+    return new ContentConflictException(
+        change.describeConflict(
+            "a broadcast, subquery, checkpoint or zipWithIndex of this job may have read",
+            "Create the Dataset or RDD again"));
   }
 
   private ContentChange getLastChange(int shuffleId) {

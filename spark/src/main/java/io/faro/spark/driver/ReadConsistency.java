@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.spark.Dependency;
@@ -31,14 +32,14 @@ import scala.Option;
  * <p>Confined to the scheduler's thread.
  */
 final class ReadConsistency {
-  private static final String EXECUTION_ID_KEY = "spark.sql.execution.id";
-
   /** It references no RDD or shuffle, because a weak map keeps its values reachable. */
   private static final class StageState {
     final Map<Integer, ContentChange> versionsByAttempt = new HashMap<>();
     ResultSequences.@Nullable Sequence sequence;
 
-    /** For each shuffle in the lineage, what a SQL job's first result will derive from. */
+    /**
+     * For each shuffle in the lineage, what the job's result will derive from, if RDDs embed it.
+     */
     final Map<Integer, QueryResults.Result> pendingResults = new HashMap<>();
   }
 
@@ -87,7 +88,13 @@ final class ReadConsistency {
           (shuffleId, result) ->
               shuffles
                   .findShuffle(shuffleId)
-                  .ifPresent(input -> input.getQueryResults().addResult(result.limitTo(version))));
+                  .ifPresent(
+                      input ->
+                          input
+                              .getQueryResults()
+                              .addResult(
+                                  result.limitTo(version),
+                                  SqlJobs.findQuery(findProperties(stage)))));
       state.pendingResults.clear();
     } else if (stage instanceof ShuffleMapStage mapStage
         && mapStage.shuffleDep().shuffleId() == shuffle.getId()) {
@@ -97,16 +104,20 @@ final class ReadConsistency {
 
   private void prepareLineage(Stage stage) {
     Lineage lineage = new Lineage(stage.rdd());
-    Map<RDD<?>, ContentChange> versions = updateVersions(lineage);
+    Map<RDD<?>, ContentChange> versions = updateVersionsUntilStable(lineage);
     ContentChange version = Objects.requireNonNull(versions.get(stage.rdd()));
     StageState state = statesByStage.computeIfAbsent(stage, ignored -> new StageState());
     state.versionsByAttempt.put(stage.latestInfo().attemptNumber(), version);
 
-    String executionId = findExecutionId(stage);
+    Properties properties = findProperties(stage);
+    Object query = SqlJobs.findQuery(properties);
     List<DriverShuffle> ancestors = new ArrayList<>();
     lineage.getShuffleIds().forEach(id -> shuffles.findShuffle(id).ifPresent(ancestors::add));
     for (DriverShuffle ancestor : ancestors) {
-      ancestor.getQueryResults().markPlan(stage.rdd(), lineage, executionId, embeddedContent);
+      ContentChange change = ancestor.getContent().getLastChange();
+      if (ancestor.getQueryResults().hasStaleResult(lineage, query, change)) {
+        throw EmbeddedContent.createConflict(change);
+      }
     }
     embeddedContent.prepareAttempt(lineage);
 
@@ -119,17 +130,37 @@ final class ReadConsistency {
         state.sequence = sequences.addJob((ResultStage) stage);
       }
       state.sequence.checkVersion(version);
-      if (executionId != null && QueryResults.canBeEmbedded(stage.rdd())) {
-        Set<Integer> rddIds = QueryResults.listRddIds(lineage);
+      boolean isZip = stage.name().startsWith("zipWithIndex at ");
+      if (isZip || SqlJobs.isNestedJob(stage.rdd(), properties)) {
+        Set<Integer> ownShuffleIds = SqlJobs.listOwnShuffleIds(lineage);
         for (DriverShuffle ancestor : ancestors) {
+          QueryResults.Kind sqlKind =
+              ownShuffleIds.contains(ancestor.getId())
+                  ? QueryResults.Kind.OWN_PLAN
+                  : QueryResults.Kind.SHARED_INPUT;
           state.pendingResults.put(
               ancestor.getId(),
               new QueryResults.Result(
-                  executionId, stage.rdd().id(), rddIds, ancestor.getContent().getLastChange()));
+                  isZip ? QueryResults.Kind.ZIP_WITH_INDEX : sqlKind,
+                  stage.rdd().id(),
+                  ancestor.getContent().getLastChange()));
         }
       }
     }
     cachedRdds.prepareAttempt(stage, lineage, rdd -> Objects.requireNonNull(versions.get(rdd)));
+  }
+
+  /**
+   * A pass may find a shuffle's change only after it has visited another reader of that shuffle.
+   */
+  private Map<RDD<?>, ContentChange> updateVersionsUntilStable(Lineage lineage) {
+    while (true) {
+      long initialChangeCount = changeCount;
+      Map<RDD<?>, ContentChange> versions = updateVersions(lineage);
+      if (changeCount == initialChangeCount) {
+        return versions;
+      }
+    }
   }
 
   /** Discards stale map outputs, pins the stage's inputs, and returns the version of each RDD. */
@@ -159,10 +190,13 @@ final class ReadConsistency {
 
   private ContentChange addChange(ShuffleDependency<?, ?, ?> dependency) {
     return new ContentChange(
-        ++changeCount, dependency.shuffleId(), dependency.rdd().getCreationSite());
+        ++changeCount,
+        dependency.shuffleId(),
+        dependency.rdd().context().newRddId(),
+        dependency.rdd().getCreationSite());
   }
 
-  private @Nullable String findExecutionId(Stage stage) {
+  private Properties findProperties(Stage stage) {
     ActiveJob job =
         stage
             .jobIds()
@@ -170,9 +204,7 @@ final class ReadConsistency {
             .map(scheduler.jobIdToActiveJob()::get)
             .find(Option::isDefined)
             .fold(() -> null, Option::get);
-    return job == null || job.properties() == null
-        ? null
-        : job.properties().getProperty(EXECUTION_ID_KEY);
+    return job == null || job.properties() == null ? new Properties() : job.properties();
   }
 
   private void abortJobs(Stage stage, ContentConflictException conflict) {

@@ -1,5 +1,6 @@
 package io.faro.spark.driver;
 
+import io.faro.spark.compat.SparkVersions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -11,6 +12,8 @@ import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.spark.Dependency;
+import org.apache.spark.api.python.PythonRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ResultStage;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +29,7 @@ final class ResultSequences {
 
   /** The call sites of the actions that, unlike an iterator, never pause between their jobs. */
   private static final Pattern TAKE_CALL_SITE =
-      Pattern.compile("(take|takeAsync|first|isEmpty) at ");
+      Pattern.compile("(take|takeAsync|first|isEmpty|runJob) at ");
 
   /** The jobs of one result, all of whose partitions must have the same version. */
   static final class Sequence {
@@ -73,9 +76,14 @@ final class ResultSequences {
     if (range.getCount() > lastPartition) {
       return new Sequence();
     }
-    Map<Cursor, Deque<Sequence>> sequences =
-        sequencesByRdd.computeIfAbsent(stage.rdd(), ignored -> new HashMap<>());
     boolean isTake = TAKE_CALL_SITE.matcher(stage.name()).lookingAt();
+    // PySpark's take creates a new RDD for each job.
+    RDD<?> rdd =
+        isTake && stage.rdd() instanceof PythonRDD python
+            ? SparkVersions.getSequence(python, "dependencies", Dependency.class).get(0).rdd()
+            : stage.rdd();
+    Map<Cursor, Deque<Sequence>> sequences =
+        sequencesByRdd.computeIfAbsent(rdd, ignored -> new HashMap<>());
     Cursor descendingCursor = new Cursor(range.getMax(), false, isTake);
     boolean ascending = true;
     Sequence sequence =

@@ -8,6 +8,7 @@ import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.Placement;
 import io.faro.spark.shuffle.ReadRange;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.apache.spark.MapOutputTracker;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.MapOutputTrackerWorker;
@@ -54,6 +55,12 @@ public final class MapOutputs {
 
   int getMapCount() {
     return statuses.length;
+  }
+
+  long sumBytes(int mapOffset, int startPartition, int endPartition) {
+    return IntStream.range(startPartition, endPartition)
+        .mapToLong(statuses[mapOffset]::getSizeForBlock)
+        .sum();
   }
 
   ReadRequest createRequest(PartitionLayout layout, int[] partitions) {

@@ -2,6 +2,7 @@ package io.faro.spark.shuffle;
 
 import io.faro.client.ShuffleHandle;
 import java.io.IOException;
+import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.util.Objects;
 import org.apache.spark.ShuffleDependency;
@@ -23,7 +24,9 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
   }
 
   private final DigestMode digestMode;
-  private final TaskReport taskReport;
+
+  /** Null in the copy of a task's copy, which a record may contain. Spark cannot serialize it. */
+  private transient @Nullable TaskReport taskReport;
 
   /** Null in a task's copy. */
   private final transient @Nullable Owner owner;
@@ -56,7 +59,7 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
   }
 
   public TaskReport getTaskReport() {
-    return taskReport;
+    return Objects.requireNonNull(taskReport);
   }
 
   /** Returns whether {@code statuses} have the content that the stage attempt was started with. */
@@ -77,5 +80,11 @@ public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, O
   private void writeObject(ObjectOutputStream output) throws IOException {
     refreshPlacement();
     output.defaultWriteObject();
+    output.writeObject(owner == null ? null : taskReport);
+  }
+
+  private void readObject(ObjectInputStream input) throws IOException, ClassNotFoundException {
+    input.defaultReadObject();
+    taskReport = (TaskReport) input.readObject();
   }
 }

@@ -17,8 +17,7 @@ import java.util.function.LongConsumer;
  * Hashes the elements of a pickled Python list, for pickle protocols 4 and 5. It runs the opcodes,
  * which Python's {@code pickletools} module specifies, on hashes instead of objects.
  *
- * <p>A hash ignores only what equal values can differ in: the order inside sets and dicts, and
- * whether equal objects are shared.
+ * <p>A hash ignores only the order inside sets, and whether equal objects are shared.
  */
 final class PickleHasher {
   private static final int PROTO = 0x80;
@@ -30,7 +29,6 @@ final class PickleHasher {
   /** The memo shares a container's node, which changes when the container is filled. */
   private static final class Node {
     long hash;
-    boolean isPlainDict;
 
     Node(long hash) {
       this.hash = hash;
@@ -100,10 +98,7 @@ final class PickleHasher {
         case 'h' -> pushMemoized(readByte()); // BINGET
         case 'j' -> pushMemoized(input.getInt()); // LONG_BINGET
         // NONE, NEWTRUE, NEWFALSE, EMPTY_TUPLE, EMPTY_LIST, EMPTY_DICT, EMPTY_SET
-        case 'N', 0x88, 0x89, ')', ']', '}', 0x8F -> {
-          pushHash(Hashing.combine(opcode, 0));
-          stack.get(stack.size() - 1).isPlainDict = opcode == '}';
-        }
+        case 'N', 0x88, 0x89, ')', ']', '}', 0x8F -> pushHash(Hashing.combine(opcode, 0));
         case 'K', 0x82 -> pushHash(readByte()); // BININT1, EXT1
         case 'M', 0x83 -> pushHash(input.getShort() & 0xFFFF); // BININT2, EXT2
         case 'J', 0x84 -> pushHash(input.getInt()); // BININT, EXT4
@@ -120,8 +115,8 @@ final class PickleHasher {
         case 'a', 'b' -> addItems(stack.size() - 1, 1, true); // APPEND, BUILD
         case 'e' -> addItems(marks.popInt(), 1, true); // APPENDS
         case 0x90 -> addItems(marks.popInt(), 1, false); // ADDITEMS
-        case 's' -> setItems(stack.size() - 2); // SETITEM
-        case 'u' -> setItems(marks.popInt()); // SETITEMS
+        case 's' -> addItems(stack.size() - 2, 2, true); // SETITEM
+        case 'u' -> addItems(marks.popInt(), 2, true); // SETITEMS
         case 0x91 -> { // FROZENSET
           int start = marks.popInt();
           stack.add(start, new Node(opcode));
@@ -145,11 +140,6 @@ final class PickleHasher {
     referencedIndexes.set(Objects.checkIndex(index, memoSize));
     Node node = memo.get(index);
     stack.add(node != null ? node : new Node(index));
-  }
-
-  /** The order matters in a subclass such as {@code OrderedDict}. */
-  private void setItems(int start) {
-    addItems(start, 2, !stack.get(start - 1).isPlainDict);
   }
 
   /** Moves the stack's items from {@code start} on into the container below them. */

@@ -21,8 +21,6 @@ class PickleHasherTest {
   @CsvSource({
     // [(1, 'a'), (2, 'b')] and [(2, 'b'), (1, 'a')]
     "gAWVFQAAAAAAAABdlChLAYwBYZSGlEsCjAFilIaUZS4=, gAWVFQAAAAAAAABdlChLAowBYpSGlEsBjAFhlIaUZS4=",
-    // [{1: 2, 3: 4}] and [{3: 4, 1: 2}]
-    "gAWVEAAAAAAAAABdlH2UKEsBSwJLA0sEdWEu, gAWVEAAAAAAAAABdlH2UKEsDSwRLAUsCdWEu",
     // [frozenset([0, 8])] and [frozenset([8, 0])]
     "gAWVCwAAAAAAAABdlChLAEsIkZRhLg==, gAWVCwAAAAAAAABdlChLCEsAkZRhLg==",
     // [[1]] * 2 and [[1], [1]]
@@ -51,6 +49,8 @@ class PickleHasherTest {
     "WwEAAADpAQAAAA==, WwEAAADpAgAAAA==",
     // Truncated pickles
     "gAVdSwE=, gAVdSwI=",
+    // [{1: 2, 3: 4}] and [{3: 4, 1: 2}]
+    "gAWVEAAAAAAAAABdlH2UKEsBSwJLA0sEdWEu, gAWVEAAAAAAAAABdlH2UKEsDSwRLAUsCdWEu",
     // [(1, 2)] and [(2, 1)]
     "gAWVCgAAAAAAAABdlEsBSwKGlGEu, gAWVCgAAAAAAAABdlEsCSwGGlGEu",
     // [[1, 1]] and [[1]]

@@ -1,0 +1,171 @@
+package io.faro.jobs;
+
+import static io.faro.jobs.Datasets.createIntegers;
+import static io.faro.jobs.RandomData.ID_COUNT;
+import static io.faro.jobs.RandomData.NONDETERMINISM_ERROR;
+import static io.faro.jobs.RandomData.assertAllIds;
+import static io.faro.jobs.RandomData.assertGroupSizes;
+import static io.faro.jobs.RandomData.partitionRandomly;
+import static io.faro.jobs.RandomData.waitAfterReading;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.HashPartitioner;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.api.java.JavaFutureAction;
+import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.functions;
+import org.junit.jupiter.api.Test;
+import scala.Tuple2;
+
+/**
+ * Plans and RDDs that contain a result from a random shuffle. Each test unregisters that shuffle's
+ * outputs, as the driver does after a loss.
+ */
+@ForEachSparkVersion
+class EmbeddedResultIT {
+  private final SparkEnvironment environment;
+  private final RemoteSpark spark;
+
+  EmbeddedResultIT(int majorVersion, SparkEnvironment environment) throws IOException {
+    this.environment = environment;
+    this.spark = environment.getSpark(majorVersion);
+  }
+
+  @Test
+  void recomputesAggregateOfAReusedExchange() {
+    spark.runApplication(
+        (session, context) -> {
+          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+          Dataset<Row> base =
+              session
+                  .range(0, 2000, 1, 2)
+                  .selectExpr("id", "long(double(reflect('java.lang.Math', 'random')) * 100) AS r")
+                  .repartition(functions.col("id"));
+          Dataset<Row> totals = base.groupBy("r").sum("id").toDF("key", "total");
+          Dataset<Row> query = totals.join(base, functions.expr("key = id"), "full");
+          query.collectAsList();
+          loseFirstShuffle(context);
+
+          List<Row> rows = query.collectAsList();
+          Map<Object, Long> expected = new HashMap<>();
+          rows.forEach(row -> expected.merge(row.get(3), row.getLong(2), Long::sum));
+          assertThat(rows.stream().filter(row -> !row.isNullAt(0)))
+              .isNotEmpty()
+              .allMatch(row -> row.get(1).equals(expected.get(row.get(0))));
+        });
+  }
+
+  @Test
+  void failsRddOfADatasetWithABroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          JavaRDD<Row> rows = base.join(broadcastSizes(base), "group").javaRDD();
+          loseFirstShuffle(context);
+          assertThatThrownBy(rows::collect).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertGroupSizes(base.join(broadcastSizes(base), "group").collectAsList());
+        });
+  }
+
+  @Test
+  void failsQueryOverACachedBroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          Dataset<Row> sizes =
+              session.range(100).toDF("group").join(broadcastSizes(base), "group").cache();
+          sizes.count();
+          loseFirstShuffle(context);
+          assertThatThrownBy(base.join(sizes.hint("merge"), "group")::collectAsList)
+              .hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @Test
+  void failsEveryRerunOfADatasetWithASubquery() {
+    spark.runApplication(
+        (session, context) -> {
+          createRandomGroups(session, context).createTempView("base");
+          String text = "SELECT `group`, (SELECT sum(`group`) FROM base) FROM base";
+          Dataset<Row> query = session.sql(text);
+          query.collectAsList();
+          loseFirstShuffle(context);
+          for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(query::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
+          }
+          List<Row> rows = session.sql(text).collectAsList();
+          assertThat(rows.get(0).getLong(1))
+              .isEqualTo(rows.stream().mapToLong(row -> row.getLong(0)).sum());
+        });
+  }
+
+  @Test
+  void failsIndexesThatWereCountedBeforeAnotherJobsRecomputation() {
+    spark.runApplication(
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
+          loseFirstShuffle(context);
+          ids.count();
+          assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertThat(ids.zipWithIndex().values().distinct().count()).isEqualTo(ID_COUNT);
+        });
+  }
+
+  @Test
+  void acceptsRddJobsAfterAFinishedQuery() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          base.collectAsList();
+          loseFirstShuffle(context);
+          assertThat(base.javaRDD().count()).isEqualTo(ID_COUNT);
+          assertThat(base.collectAsList()).hasSize(ID_COUNT);
+        });
+  }
+
+  @Test
+  void failsAnotherJobWhoseRunningTasksUseAStaleCache() throws IOException {
+    Gate gate = new Gate(environment.createDirectory());
+    spark.runApplication(
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          JavaRDD<Integer> cached = ids.map(id -> id).cache();
+          // Its only task waits after one partition, and would then cache the other three.
+          JavaFutureAction<Long> blocked = waitAfterReading(cached, gate).coalesce(1).countAsync();
+          gate.awaitArrivals(1, blocked);
+          loseFirstShuffle(context);
+          ids.count();
+
+          assertAllIds(cached.collect());
+          assertThatThrownBy(blocked::get).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  private static void loseFirstShuffle(JavaSparkContext context) {
+    ((MapOutputTrackerMaster) context.env().mapOutputTracker()).unregisterAllMapAndMergeOutput(0);
+  }
+
+  private static Dataset<Row> createRandomGroups(SparkSession session, JavaSparkContext context) {
+    JavaRDD<Long> groups =
+        createIntegers(context, ID_COUNT, 2)
+            .mapToPair(id -> new Tuple2<>((long) (Math.random() * 100), id))
+            .partitionBy(new HashPartitioner(2))
+            .keys();
+    return session.createDataset(groups.rdd(), Encoders.LONG()).toDF("group");
+  }
+
+  private static Dataset<Row> broadcastSizes(Dataset<Row> rows) {
+    return functions.broadcast(rows.groupBy("group").count().toDF("group", "size"));
+  }
+}
