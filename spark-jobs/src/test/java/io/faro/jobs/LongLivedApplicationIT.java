@@ -363,13 +363,15 @@ class LongLivedApplicationIT {
 
   /** A class of its own, because the driver's JVM lacks the types of its lambdas. */
   private static final class Leases {
+    /** The delay lets the status show heartbeats from after the expiry. */
     static void stopCoordinatorsWhenServersAreEmpty() {
       Awaitility.await()
+          .pollDelay(Duration.ofSeconds(3))
           .atMost(Duration.ofMinutes(2))
           .until(
               () ->
                   cluster.getAdminClient().getStatus().getServersList().stream()
-                      .allMatch(server -> server.getLoad().getStoredBytes() == 0));
+                      .allMatch(server -> server.getLoad().getBufferUsedBytes() == 0));
       cluster.getCoordinators().forEach(Nodes::killAndHold);
     }
 
