@@ -8,7 +8,10 @@ thus the last bits of the sums that the next map wrote. No hash can tell those f
 **Fix.** The reader requests its streams in the order of the maps, with `ReadRequest.Builder.keepAttemptOrder`. A recomputed task then gets exactly the input of
 the lost one. A range of partitions is read in stored order, whatever the size of its batches. The client sorts the ranges of each fetch, as the protocol requires, so servers of any version work.
 
-Sums still differ if an aggregation spills at other points, or if the input has fallen back, where Spark delivers blocks as they arrive. The job then fails safely.
+A second tester (a model) then showed that the fallback's new digest failed such a query after the loss of one executor, because Spark's reader delivers blocks as they arrive.
+`FallbackReader` now opens one of Spark's readers for each map (`FallbackOrderIT`), so small blocks of one executor no longer share a request. Not measured.
+
+Sums still differ if an aggregation spills at other points, or if Spark's reader must aggregate or sort a fallback or has over 2,000 maps. The job then fails safely.
 
 **Tests.** `LineageRollbackIT.acceptsRecomputedFloatingPointSums`, `BuiltInParityIT.readOrderDoesNotDependOnTheSizeOfBatches` and `AttemptOrderTest`.
 

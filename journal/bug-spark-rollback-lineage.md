@@ -16,7 +16,7 @@ that are unregistered while the scheduler sums their sizes: `getStatistics` skip
 old version cannot be rejected, because Spark registers it after the accumulators, so it is unregistered before the next attempt.
 
 **Tests.** `LineageRollbackIT`. The tester's case `spark-rollback-consumed-early` now deadlocks by itself: it keeps the maps blocked until a second job has
-counted a stale cache, which is now dropped and needs those maps. With that count in its own thread, the case gives the right answer.
+counted a stale cache, which is now dropped and needs those maps. With that count in its own thread, and 3 s before the maps are released, the case gives the right answer.
 
 **Cost.** A complete cache of a changed shuffle is dropped, so caching no longer fixes a random column across a loss. Discarding a stage's input takes one more
 stage attempt. The scheduler blocks for up to 30 s while killed tasks end. A Dataset with a stale broadcast must be created again.

@@ -20,12 +20,14 @@ import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /**
@@ -50,7 +52,8 @@ class EmbeddedResultIT {
           Dataset<Row> base =
               session
                   .range(0, 2000, 1, 2)
-                  .selectExpr("id", "long(double(reflect('java.lang.Math', 'random')) * 100) AS r")
+                  .selectExpr(
+                      "id", "bigint(double(reflect('java.lang.Math', 'random')) * 100) AS r")
                   .repartition(functions.col("id"));
           Dataset<Row> totals = base.groupBy("r").sum("id").toDF("key", "total");
           Dataset<Row> query = totals.join(base, functions.expr("key = id"), "full");
@@ -149,7 +152,31 @@ class EmbeddedResultIT {
           ids.count();
 
           assertAllIds(cached.collect());
-          assertThatThrownBy(blocked::get).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertThatThrownBy(blocked::get).hasStackTraceContaining("is nondeterministic");
+        });
+  }
+
+  @Test
+  @ExpectedToFail("adaptive execution has removed the limit, because of the old row count")
+  void keepsLimitOrFailsWhenRecomputedMapsWriteMoreRows() throws IOException {
+    Gate marker = new Gate(environment.createDirectory());
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Long> rows =
+              session
+                  .range(0, 20, 1, 2)
+                  .filter((FilterFunction<Long>) id -> id < 5 || marker.isOpen())
+                  .repartition(2, functions.col("id"))
+                  .limit(10)
+                  .sortWithinPartitions("id");
+          rows.collectAsList();
+          marker.open();
+          loseFirstShuffle(context);
+          try {
+            assertThat(rows.collectAsList()).hasSize(10);
+          } catch (Exception e) {
+            assertThat(e).hasMessageMatching(NONDETERMINISM_ERROR);
+          }
         });
   }
 
@@ -163,6 +190,8 @@ class EmbeddedResultIT {
             .mapToPair(id -> new Tuple2<>((long) (Math.random() * 100), id))
             .partitionBy(new HashPartitioner(2))
             .keys();
+    // This gives the shuffle the id 0.
+    groups.count();
     return session.createDataset(groups.rdd(), Encoders.LONG()).toDF("group");
   }
 
