@@ -44,9 +44,15 @@ class FallbackOrderIT {
   void aggregatesInTheOrderOfTheMaps() throws Exception {
     runWithoutCluster(
         (session, context) -> {
-          List<Iterable<Integer>> groups = createPairs(context).groupByKey(1).values().collect();
-          assertThat(groups.get(0))
-              .containsExactlyElementsOf(createIntegers(context, MAP_COUNT, 1).collect());
+          // Each executor runs one reducer, which reads that executor's blocks first.
+          List<Iterable<Integer>> groups =
+              createPairs(context)
+                  .flatMapToPair(pair -> List.of(pair, new Tuple2<>(1, pair._2())).iterator())
+                  .groupByKey(2)
+                  .values()
+                  .collect();
+          List<Integer> expected = createIntegers(context, MAP_COUNT, 1).collect();
+          groups.forEach(group -> assertThat(group).containsExactlyElementsOf(expected));
         });
   }
 
