@@ -14,6 +14,11 @@ showed that it then missed replaced blocks. A decrease is now a loss unless the 
 Servers of 0.2.0 neither set nor report it. I first let a returned server's surplus count with them, and changed the existing test's workload to match. A reviewer (a model) showed that this
 weakened the promise, so an application that such a server has reported keeps the old guess, with its escape.
 
+**Later finds** of a tester (a model). A returning server's first report counted shuffles that had been deleted in its absence; it is now left out if it needs a deletion.
+A missing disk that returns after its repair still counts twice, because its bytes were taken for lost and a report does not tell them from new writes.
+No deletion lowers the bytes of a removed or erased server either, so that many later surplus copies count. There was no time to fix these two:
+`diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` are expected to fail.
+
 **Tests.** `RepairQuotaTest` and four cases of `ApplicationsTest`. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
 
 **Cost.** Two additive fields, and about 30 more bytes in the leader for each pair of application and server.

@@ -163,6 +163,9 @@ public final class Applications {
       int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
     getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
     response.addAllDeletions(deletions.findMissed(serverId, inventory));
+    if (response.getDeletionsCount() > 0) {
+      getUsage(serverId).skipReportAfterReturn();
+    }
     if (inventory.hasDeletionCursor()) {
       if (endedIdDeltas == null) {
         endedIdDeltas = ids.encodeEndedIds();

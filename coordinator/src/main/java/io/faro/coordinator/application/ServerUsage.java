@@ -34,6 +34,8 @@ final class ServerUsage {
 
   private boolean replaced;
   private boolean stopped;
+  private boolean returned;
+  private boolean reportSkipped;
 
   /** Stops counting what the server stores now. It still counts as written, for its new copies. */
   void markReplaced() {
@@ -55,12 +57,22 @@ final class ServerUsage {
     }
   }
 
+  /** Leaves out the first report after an absence, which has shuffles that are deleted already. */
+  void skipReportAfterReturn() {
+    if (returned) {
+      markStopped();
+      reportSkipped = true;
+    }
+  }
+
   /** Replaces the usage. {@code findRunning} returns null for an application that has ended. */
   void update(
       long reportingIncarnation,
       Inventory inventory,
       LongFunction<@Nullable ApplicationActivity> findRunning) {
     boolean wasReplaced = replaced;
+    returned = (stopped || replaced) && !reportSkipped;
+    reportSkipped = false;
     markReplaced();
     Map<Long, Share> previousById = new HashMap<>();
     for (Share share : shares) {

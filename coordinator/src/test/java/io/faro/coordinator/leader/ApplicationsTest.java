@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
@@ -262,6 +263,52 @@ class ApplicationsTest {
     otherServer.start();
     cluster.runSeconds(3);
     assertLease(950, 1_000);
+  }
+
+  @Test
+  void returningServerDoesNotCountShufflesThatWereDeletedMeanwhile() {
+    reportUsage(
+        server,
+        newUsage(applicationId)
+            .setStoredBytes(600)
+            .addShuffles(ShuffleUsage.newBuilder().setShuffleId(3)));
+    server.terminate();
+    renewLease(applicationId, newDeletion(3, 10));
+    reportUsage(cluster.servers.get(1), newUsage(applicationId).setStoredBytes(600));
+    server.start();
+    cluster.time.runUntil(() -> server.lastInventoryResponse.getDeletionsCount() > 0);
+
+    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
+  void diskThatReturnsAfterItsRepairDoesNotCountTwice() {
+    ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
+    reportUsage(server, usage.setStoredBytes(900));
+    reportUsage(server, usage.setStoredBytes(450));
+    reportUsage(
+        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
+    reportUsage(server, usage.setStoredBytes(900));
+
+    assertLease(900, 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
+  void bytesOfARemovedServerMakeNoLaterCopyCount() {
+    FakeServer addedServer = cluster.addServer();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    cluster.call(
+        leader ->
+            leader.serverAdministration.removeServer(
+                RemoveServerRequest.newBuilder().setServer(server.name).setForce(true).build()));
+    renewLease(applicationId, newDeletion(0, 1));
+    reportUsage(addedServer, newUsage(applicationId).setStoredBytes(900).setCopiedBytes(0));
+    reportUsage(
+        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
+
+    assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(900);
   }
 
   @Test
