@@ -9,7 +9,8 @@ confirmation does not count. Flushing before the listing would miss blocks that 
 
 **What failed on the way.** The existing `flush` request looked sufficient, but it needs the admin role, and a second request could reach another incarnation.
 The first version never counted a peer before 0.2.1, which cannot confirm. A reviewer (a model) showed that a pass that repeats for a missing disk then sent it all blocks every 2 s.
-Such a peer's listing now counts for `disk` groups, whose pushes are all synced, and after one complete synced pass (`SyncedGroupsTest`).
+Such a peer's listing now counts after one complete synced pass (`SyncedGroupsTest`). Counting it at once for `disk` groups was wrong: another reviewer, a model, lost a block
+that a peer with a hung disk listed before its sync.
 
 **Tests.** `RepairTargetTest.decommissionCountsTheLastCopyOnlyOnDisk` and `failedFlushCountsTheLastCopyOnlyOnDisk`. Both failed before.
 

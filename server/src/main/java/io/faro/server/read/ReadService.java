@@ -343,7 +343,9 @@ public final class ReadService {
   private ShuffleKey authorizeRead(Call<?, ?> call, long applicationId, int shuffleId) {
     applications.authorize(call, applicationId);
     phase.checkReadable();
-    return new ShuffleKey(applicationId, shuffleId);
+    ShuffleKey shuffle = new ShuffleKey(applicationId, shuffleId);
+    applications.applyRecentDeletion(shuffle);
+    return shuffle;
   }
 
   private static Demand newDemand(

@@ -1,6 +1,5 @@
 package io.faro.server.repair;
 
-import io.faro.core.Durability;
 import io.faro.core.placement.Member;
 import io.faro.storage.StoredGroup;
 import java.util.LinkedHashSet;
@@ -21,16 +20,13 @@ final class SyncedGroups {
 
   /** Records that a pass has put each block of this version of {@code group} on a peer's disk. */
   void add(StoredGroup group, List<Member> peers) {
-    if (group.placement().durability() != Durability.DISK
-        && entries.add(new Entry(group, peers))
-        && entries.size() > MAX_ENTRY_COUNT) {
+    if (entries.add(new Entry(group, peers)) && entries.size() > MAX_ENTRY_COUNT) {
       entries.remove(entries.iterator().next());
     }
   }
 
-  /** Every push of a group with {@code disk} durability is synced. */
+  /** Durability proves nothing: a peer also lists a block whose sync is pending or has failed. */
   boolean contains(StoredGroup group, List<Member> peers) {
-    return group.placement().durability() == Durability.DISK
-        || entries.contains(new Entry(group, peers));
+    return entries.contains(new Entry(group, peers));
   }
 }

@@ -25,7 +25,11 @@ class SyncedGroupsTest {
   }
 
   @Test
-  void groupWithDiskDurabilityIsAlwaysSynced() {
+  void groupWithDiskDurabilityIsSyncedOnlyByAPass() {
+    assertThat(groups.contains(newGroup(Durability.DISK, 1), newPeers(0))).isFalse();
+
+    groups.add(newGroup(Durability.DISK, 1), newPeers(0));
+
     assertThat(groups.contains(newGroup(Durability.DISK, 1), newPeers(0))).isTrue();
   }
 

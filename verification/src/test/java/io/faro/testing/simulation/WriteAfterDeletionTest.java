@@ -9,6 +9,7 @@ import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +41,20 @@ class WriteAfterDeletionTest extends SimulationTestBase {
     Application laterApplication = executor.registerApplication(cluster);
     assertThat(executor.readShuffle(executor.writeShuffle(laterApplication, 0, "text")))
         .isEqualTo("text");
+  }
+
+  @Test
+  void readOfADeletedAttemptIsNoLossAfterItsHoldersAreErased() {
+    SimulatedClient.Shuffle shuffle = executor.writeShuffle(handle, "text");
+    cluster.await("the deletion", application.deleteShuffle(0, 1));
+    cluster.getServers().forEach(server -> server.erase(Duration.ofSeconds(1)));
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    cluster.waitUntilHealthy();
+    cluster.scheduler.runFor(Duration.ofSeconds(3));
+
+    assertThatThrownBy(() -> executor.readShuffle(shuffle))
+        .hasCauseExactlyInstanceOf(FaroException.class)
+        .hasMessageContaining("deleted");
   }
 
   private void assertWriteFails(boolean restartsAllNodes, String expectedCause) {
