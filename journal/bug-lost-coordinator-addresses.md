@@ -6,7 +6,7 @@
 A refused credential ended a call without moving on, so every later call went to the same coordinator.
 
 **Fix.**
-- Leases and heartbeat responses name the voters, and handles and a successor application use them. The first version named the intended members; another helper (a model) noted that
+- Leases and heartbeat responses name the voters, and handles and a successor application use them. The first version named the intended members; a reviewer (a model) noted that
   every server would then connect to any address that `coordinator add` was given.
 - A driver whose renewal has had no answer for two intervals asks a random server. That covers one that was paused or cut off during the whole change.
 - A removed coordinator redirects for three renewal intervals before it exits. That is all that can help drivers of 0.2.0, which still lose a group that they were never redirected to.
