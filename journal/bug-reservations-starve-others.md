@@ -6,7 +6,7 @@
 
 **Fix.** The reservations of one application hold at most a quarter of the buffer, or one push. Its further requests wait in a queue of their own, so they do not block the head of the common one.
 
-**What remains.** An application that marks real writes as redirects still goes first while the disks are the limit (`doesNotStarveAnApplicationWithTheEndlessRedirectsOfAnother`, expected to fail).
+An application that marks real writes as redirects was [a separate bug](bug-false-redirects.md).
 
 **Test.** `PushAdmissionTest.limitsTheSpaceThatOneApplicationHoldsWithoutUsingIt`, which failed before for both kinds of push.
 

@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Decides which pushes get buffer space. Waiting requests are served by fair queuing, with equal
  * bytes for each application, and redirects first. The last tenth of the buffer is a reserve, from
  * which redirects and small applications borrow instead of waiting. One application may hold only a
- * share of the buffer in reservations, because it decides how soon it fills them. Thread-safe.
+ * share of the buffer in reservations, because it decides how soon it fills them. A writer also
+ * decides what it calls a redirect, so those beyond the same share count as ordinary pushes.
+ * Thread-safe.
  */
 final class PushAdmission {
   /** A wave takes 5% of the fleet, so half of this reserve holds what it redirects. */
@@ -100,6 +102,9 @@ final class PushAdmission {
   private final Map<Long, Long> reservedBytesByApplication = new HashMap<>();
   private int waiterCount;
 
+  /** The value of {@link #ordinaryTag} at which an application has repaid its redirects. */
+  private final Map<Long, Long> repaymentTagsByApplication = new HashMap<>();
+
   /** The finish tags of the redirect and of the other request that were served last. */
   private long redirectTag;
 
@@ -120,23 +125,30 @@ final class PushAdmission {
   }
 
   /** Reserves space now, unless it is short or a waiting request has precedence. */
-  synchronized @Nullable Reservation tryReserve(long applicationId, long byteCount, Kind kind) {
+  synchronized @Nullable Reservation tryReserve(
+      long applicationId, long byteCount, Kind claimedKind) {
+    Kind kind = limitKind(applicationId, claimedKind);
     FlowKey key = FlowKey.of(kind, applicationId);
     if (!fitsShare(key, byteCount)
         || (kind != Kind.REDIRECT && deferredByApplication.containsKey(key.applicationId))) {
       return null;
     }
     long availableBytes = getAvailableBytes();
-    if (waiters.isEmpty() && byteCount <= subtractReserve(availableBytes)) {
-      return newReservation(key, applicationId, byteCount, false);
+    boolean borrows = !waiters.isEmpty() || byteCount > subtractReserve(availableBytes);
+    if (borrows && byteCount > getBorrowableBytes(applicationId, kind, availableBytes)) {
+      return null;
     }
-    return byteCount <= getBorrowableBytes(applicationId, kind, availableBytes)
-        ? newReservation(key, applicationId, byteCount, true)
-        : null;
+    if (kind == Kind.REDIRECT) {
+      chargeRedirect(applicationId, byteCount);
+    } else if (!borrows) {
+      ordinaryTag += byteCount;
+    }
+    return newReservation(key, applicationId, byteCount, borrows);
   }
 
   /** Returns the largest size for which {@link #tryReserve} would find space. */
-  synchronized long getAdmissibleBytes(long applicationId, Kind kind) {
+  synchronized long getAdmissibleBytes(long applicationId, Kind claimedKind) {
+    Kind kind = limitKind(applicationId, claimedKind);
     long availableBytes = getAvailableBytes();
     long byteCount = waiters.isEmpty() ? subtractReserve(availableBytes) : 0;
     return byteCount >= reserveBytes
@@ -149,7 +161,8 @@ final class PushAdmission {
    * or once {@code isNeeded} is false.
    */
   synchronized CompletableFuture<Reservation> reserve(
-      long applicationId, long byteCount, Kind kind, BooleanSupplier isNeeded) {
+      long applicationId, long byteCount, Kind claimedKind, BooleanSupplier isNeeded) {
+    Kind kind = limitKind(applicationId, claimedKind);
     Reservation reservation = tryReserve(applicationId, byteCount, kind);
     if (reservation != null) {
       return CompletableFuture.completedFuture(reservation);
@@ -159,6 +172,9 @@ final class PushAdmission {
     if (flow.waiterCount >= MAX_WAITER_COUNT - waiterCount) {
       return CompletableFuture.failedFuture(
           newUnavailableException(waiterCount + " requests wait for buffer space"));
+    }
+    if (kind == Kind.REDIRECT) {
+      chargeRedirect(applicationId, byteCount);
     }
     flows.put(key, flow);
     flow.waiterCount++;
@@ -207,6 +223,19 @@ final class PushAdmission {
 
   synchronized int getWaiterCount() {
     return waiterCount;
+  }
+
+  private Kind limitKind(long applicationId, Kind claimedKind) {
+    return claimedKind == Kind.REDIRECT
+            && repaymentTagsByApplication.getOrDefault(applicationId, 0L) - ordinaryTag
+                >= shareBytes
+        ? Kind.ORDINARY
+        : claimedKind;
+  }
+
+  private void chargeRedirect(long applicationId, long byteCount) {
+    long repaymentTag = repaymentTagsByApplication.getOrDefault(applicationId, 0L);
+    repaymentTagsByApplication.put(applicationId, Math.max(repaymentTag, ordinaryTag) + byteCount);
   }
 
   private long getAvailableBytes() {
@@ -282,6 +311,7 @@ final class PushAdmission {
       if (waiterCount == 0 || expiredTags.size() > MAX_WAITER_COUNT) {
         expiredTags.clear();
       }
+      repaymentTagsByApplication.values().removeIf(tag -> tag <= ordinaryTag);
       Waiter head = waiters.peek();
       Predicate<Waiter> fails =
           waiter -> (all || !waiter.isNeeded.getAsBoolean()) && removed.add(waiter);
@@ -331,6 +361,10 @@ final class PushAdmission {
       this.key = key;
       this.applicationId = applicationId;
       this.byteCount = byteCount;
+    }
+
+    boolean isRedirect() {
+      return key.kind() == Kind.REDIRECT;
     }
 
     /** Returns whether the reservation is of {@code ownerId} and has {@code neededBytes}. */

@@ -279,7 +279,7 @@ public final class PushService {
     public void onPayload(ByteBuf payload) {
       try {
         AppendResult result = appendPayload(payload);
-        if (call.getRequest().getRedirected()) {
+        if (reservation.isRedirect()) {
           result.prioritizeSync().run();
         }
         PushResponse.Builder response = recordSlices(result);

@@ -17,7 +17,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A buffer of 1,000 bytes, whose reserve is 100. An admitted push makes its bytes dirty at once.
@@ -208,7 +207,6 @@ class PushAdmissionTest {
   }
 
   @Test
-  @ExpectedToFail("a server cannot tell whether a writer has lost another server")
   void doesNotStarveAnApplicationWithTheEndlessRedirectsOfAnother() {
     fillBuffer(1, 2);
     for (int index = 0; index < 1000; index++) {
@@ -219,6 +217,36 @@ class PushAdmissionTest {
     flush(5000);
 
     assertThat(ordinary).isCompleted();
+  }
+
+  @Test
+  void givesAnApplicationThatSendsOnlyRedirectsAtMostTwoShares() {
+    fillBuffer(1, 2, 3);
+    for (int index = 0; index < 1000; index++) {
+      request(2, 10, Kind.ORDINARY);
+      request(3, 10, Kind.ORDINARY);
+    }
+    CompletableFuture<Reservation> redirect = request(1, 10, Kind.REDIRECT);
+
+    for (int index = 0; index < 4250; index++) {
+      redirect = redirect.isDone() ? request(1, 10, Kind.REDIRECT) : redirect;
+      flush(1);
+    }
+
+    assertThat(admittedBytesByApplication.get(2L)).isGreaterThanOrEqualTo(300 + 1000);
+    assertThat(admittedBytesByApplication.get(3L)).isGreaterThanOrEqualTo(300 + 1000);
+  }
+
+  @Test
+  void restoresThePriorityOfRedirectsAfterOrdinaryPushes() {
+    assertThat(request(1, 250, Kind.REDIRECT).join().isRedirect()).isTrue();
+    assertThat(request(2, 10, Kind.REDIRECT).join().isRedirect()).isTrue();
+    assertThat(request(1, 10, Kind.REDIRECT).join().isRedirect()).isFalse();
+
+    request(2, 200, Kind.ORDINARY);
+
+    assertThat(request(1, 200, Kind.REDIRECT).join().isRedirect()).isTrue();
+    assertThat(request(1, 10, Kind.REDIRECT).join().isRedirect()).isTrue();
   }
 
   @Test
