@@ -57,15 +57,14 @@ class FileDescriptorExhaustionIT {
 
   @Test
   void clientWaitsForDescriptorsAndNamesTheCauseAtItsTimeout() throws Exception {
+    Programs.findOrSkip("prlimit");
     cluster = LocalCluster.start(Clusters.createSpec(directory).serverCount(2).build());
 
     CommandResult result =
         runProcess(
             directory,
-            "sh",
-            "-c",
-            "ulimit -n 512 && LC_ALL=C exec \"$@\"",
-            "sh",
+            "env",
+            "LC_ALL=C",
             JavaCommand.getExecutable(),
             Clusters.JVM_OPTION,
             "-cp",

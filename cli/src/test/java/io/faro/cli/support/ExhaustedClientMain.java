@@ -4,12 +4,9 @@ import ch.qos.logback.classic.Level;
 import io.faro.cli.config.Logging;
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.client.ClientOptions;
-import java.io.FileInputStream;
-import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -19,7 +16,7 @@ import java.util.concurrent.TimeoutException;
 
 /**
  * A client process that writes and reads while it has no free file descriptor, and prints the
- * outcomes. Its argument is the client properties file. Start it with a low {@code ulimit -n}.
+ * outcomes. Its argument is the client properties file.
  */
 public final class ExhaustedClientMain {
   private static final int EXHAUSTION_SECONDS = 3;
@@ -30,14 +27,15 @@ public final class ExhaustedClientMain {
   public static void main(String[] args) throws Exception {
     Logging.configure(Level.INFO);
     Map<String, String> properties = PropertiesFiles.read(Path.of(args[0]));
+    DescriptorLimit limit = new DescriptorLimit();
     // Each application has its own client, which has no connection to a server yet.
     try (TestApplication reader = new TestApplication(properties, "reader")) {
       TestApplication.Shuffle shuffle;
-      // An open writing client could reclaim its idle connections, and so free descriptors.
       try (TestApplication writer = new TestApplication(properties, "writer")) {
-        shuffle = runThroughExhaustion(() -> writer.writeShuffleOf(reader));
+        shuffle = runThroughExhaustion(limit, () -> writer.writeShuffleOf(reader));
       }
       runThroughExhaustion(
+          limit,
           () -> {
             reader.verifyShuffle(shuffle);
             return shuffle;
@@ -47,28 +45,28 @@ public final class ExhaustedClientMain {
 
     properties.put(ClientOptions.WRITE_TIMEOUT.key(), "1s");
     try (TestApplication writer = new TestApplication(properties, "short timeout")) {
-      List<FileInputStream> files = exhaustDescriptors();
+      limit.exhaustDescriptors();
       try {
         writer.writeShuffle();
       } catch (IOException e) {
         System.out.println("write failed: " + e.getMessage());
       }
-      closeFiles(files);
+      limit.restoreDescriptors();
       writer.verifyShuffle(writer.writeShuffle());
     }
   }
 
   /** Starts {@code operation} without descriptors, frees them, and returns its result. */
-  private static <T> T runThroughExhaustion(Callable<T> operation)
+  private static <T> T runThroughExhaustion(DescriptorLimit limit, Callable<T> operation)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     FutureTask<T> task = new FutureTask<>(operation);
     Thread thread = new Thread(task);
     thread.setDaemon(true);
-    List<FileInputStream> files = exhaustDescriptors();
+    limit.exhaustDescriptors();
     thread.start();
     TimeUnit.SECONDS.sleep(EXHAUSTION_SECONDS);
     boolean endedEarly = task.isDone();
-    closeFiles(files);
+    limit.restoreDescriptors();
     T result = task.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     if (endedEarly) {
       throw new IllegalStateException("the operation needed no new file descriptor");
@@ -76,20 +74,42 @@ public final class ExhaustedClientMain {
     return result;
   }
 
-  private static List<FileInputStream> exhaustDescriptors() {
-    List<FileInputStream> files = new ArrayList<>();
-    try {
-      while (true) {
-        files.add(new FileInputStream("/dev/null"));
-      }
-    } catch (FileNotFoundException exhausted) {
-      return files;
-    }
-  }
+  /**
+   * Sets the soft limit of open files. Filling the table with files would not do, because a client
+   * frees descriptors, such as its coordinator's socket after a lease renewal.
+   */
+  private static final class DescriptorLimit {
+    /** Descriptors 0 to 2 are in use, so no closed descriptor can be reused. */
+    private static final int EXHAUSTED_LIMIT = 3;
 
-  private static void closeFiles(List<FileInputStream> files) throws IOException {
-    for (FileInputStream file : files) {
-      file.close();
+    private static final int RESTORED_LIMIT = 1024;
+
+    /** It starts in advance, because a new process needs descriptors, and ends with its input. */
+    private final Process shell;
+
+    DescriptorLimit() throws IOException {
+      String script =
+          "while read limit; do prlimit --nofile=$limit: --pid $PPID && echo || exit; done";
+      shell =
+          new ProcessBuilder("sh", "-c", script)
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start();
+    }
+
+    void exhaustDescriptors() throws IOException {
+      setLimit(EXHAUSTED_LIMIT);
+    }
+
+    void restoreDescriptors() throws IOException {
+      setLimit(RESTORED_LIMIT);
+    }
+
+    private void setLimit(int limit) throws IOException {
+      shell.getOutputStream().write((limit + "\n").getBytes(StandardCharsets.US_ASCII));
+      shell.getOutputStream().flush();
+      if (shell.getInputStream().read() < 0) {
+        throw new IOException("prlimit could not set the limit of open files to " + limit);
+      }
     }
   }
 }
