@@ -13,6 +13,9 @@
 {{- if ne $installed $requested }}
 {{- fail (printf "the %s disks are fixed at installation as %s, but the values request %s" $kind $installed $requested) }}
 {{- end }}
+{{- if and (eq $kind "coordinator") (ne (int .spec.replicas) (int $values.replicas)) }}
+{{- fail (printf "coordinator.replicas is fixed at installation as %v, but the values request %v" .spec.replicas $values.replicas) }}
+{{- end }}
 {{- end }}
 ---
 apiVersion: v1

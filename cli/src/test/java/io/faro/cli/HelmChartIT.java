@@ -127,7 +127,7 @@ class HelmChartIT {
   }
 
   @Test
-  void refusesAChangedDiskSizeBeforeAnyChange() throws Exception {
+  void refusesAChangedDiskSizeOrCoordinatorCountBeforeAnyChange() throws Exception {
     runChecked(
         "helm install disks " + CHART + " --no-hooks --set image=old --set server.diskSize=1024Gi");
     String upgrade = "helm upgrade disks " + CHART + " --no-hooks --reuse-values --set image=new";
@@ -137,6 +137,9 @@ class HelmChartIT {
     kubernetes
         .runCommand(upgrade + " --set server.diskSize=2Ti")
         .assertFailure(1, "fixed at installation", "1024Gi", "2Ti");
+    kubernetes
+        .runCommand(upgrade + " --set coordinator.replicas=1")
+        .assertFailure(1, "coordinator.replicas is fixed at installation as 3");
     assertThat(runChecked(getImage)).isEqualTo("old");
 
     runChecked(upgrade);

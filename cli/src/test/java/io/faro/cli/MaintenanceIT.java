@@ -80,6 +80,28 @@ class MaintenanceIT {
   }
 
   @Test
+  void concurrentCommandsWaitForTheWaveOfARun() throws Exception {
+    Path startedFile = directory.resolve("started");
+    Path proceedFile = directory.resolve("proceed");
+    Path script =
+        writeScript(
+            "touch " + startedFile,
+            "until test -e " + proceedFile + "; do sleep 0.1; done",
+            STOP_SERVERS);
+    CompletableFuture<CommandResult> firstRun =
+        startAdmin(cluster, "maintenance run server-1 --timeout 3m --command " + script);
+    await().until(() -> Files.exists(startedFile));
+
+    runAdmin(cluster, "maintenance run server-1 --timeout 2s --command false")
+        .assertFailure(4, "belongs to another command");
+    runAdmin(cluster, "maintenance acquire server-1 --timeout 2s")
+        .assertFailure(4, "belongs to another command");
+
+    Files.createFile(proceedFile);
+    firstRun.join().assertSuccess();
+  }
+
+  @Test
   void repeatedRunStartsWithTheWaveThatFailed() throws Exception {
     String lastName =
         cluster.getAdminClient().getStatus().getServersList().stream()
@@ -120,7 +142,8 @@ class MaintenanceIT {
     server.hold();
     server.findProcess().ifPresent(Processes::kill);
     await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_DEAD);
-    runAdmin(cluster, "maintenance acquire server-1").assertSuccess();
+    assertThat(runAdmin(cluster, "maintenance acquire server-1").assertSuccess().errorOutput())
+        .contains("has confirmed no flush");
     runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 0")
         .assertFailure(4, "[server-1] to restart");
     server.release();

@@ -98,6 +98,9 @@ class UpgradeIT {
       cluster.getCoordinators().get(0).setOption("dead-timeout", "soon");
       runAdmin(cluster, upgrade)
           .assertFailure(1, "2 of the processes", "bufer-size", "dead-timeout");
+      cluster.getNode("server-1").setOption("data-dirs", directory.resolve("dta").toString());
+      runAdmin(cluster, upgrade)
+          .assertFailure(1, "3 of the processes", "dta, which is not a directory");
 
       assertThat(runAdmin(cluster, "upgrade status").output()).contains("No upgrade");
       assertThat(cluster.getServers()).extracting(LocalNode::getStartCount).containsOnly(1);

@@ -4,6 +4,7 @@ import static io.faro.transport.auth.Role.ADMIN;
 import static io.faro.transport.auth.Role.CLUSTER;
 import static io.faro.transport.auth.Role.MONITOR;
 
+import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.ApplicationList;
@@ -58,6 +59,9 @@ public final class AdminMethods {
   public static final Method<ReleaseLockRequest, ReleaseLockResponse> RELEASE_LOCK =
       Method.of(
           221, "release_lock", ReleaseLockRequest::parser, ReleaseLockResponse::parser, ADMIN);
+
+  public static final Method<AbandonLocksRequest, Empty> ABANDON_LOCKS =
+      Method.of(222, "abandon_locks", AbandonLocksRequest::parser, Empty::parser, ADMIN);
 
   public static final Method<StartUpgradeRequest, UpgradeStatus> START_UPGRADE =
       Method.of(230, "start_upgrade", StartUpgradeRequest::parser, UpgradeStatus::parser, ADMIN);

@@ -5,6 +5,7 @@ import static io.faro.cli.command.CommandFailure.EXIT_FAILED;
 import io.faro.core.placement.Waves;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Display;
+import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.ClusterStatus;
@@ -13,7 +14,9 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
 import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -127,11 +130,8 @@ final class MaintenanceCommand {
           .toList();
     }
 
-    /** Waits until {@code servers} have passed the verification, even if their lock ends first. */
-    ReleaseLockResponse release(String lockId, List<String> servers, boolean force)
-        throws InterruptedException {
-      ReleaseLockRequest.Builder request =
-          ReleaseLockRequest.newBuilder().setLockId(lockId).addAllServers(servers).setForce(force);
+    /** Waits until the servers have passed the verification, even if their lock ends first. */
+    ReleaseLockResponse release(ReleaseLockRequest.Builder request) throws InterruptedException {
       return Polling.pollUntil(
           () -> {
             ReleaseLockResponse response =
@@ -143,6 +143,18 @@ final class MaintenanceCommand {
           ReleaseLockResponse::getWaitingReason,
           timeout,
           output);
+    }
+
+    /** Lets the next command take over the locks of {@code ownerId}, after {@code failure}. */
+    void abandonLocks(long ownerId, Exception failure) {
+      try {
+        connection.call(
+            AdminMethods.ABANDON_LOCKS,
+            AbandonLocksRequest.newBuilder().setOwnerId(ownerId).build());
+      } catch (RpcException e) {
+        // The next command then waits for the lock's expiry, and names it.
+        failure.addSuppressed(e);
+      }
     }
   }
 
@@ -182,7 +194,13 @@ final class MaintenanceCommand {
       @Mixin Locks locks)
       throws InterruptedException {
     AcquireLockResponse response = locks.acquire(terms.createRequest(servers));
-    locks.confirmDrain(servers);
+    for (ServerStatus server : locks.confirmDrain(servers)) {
+      if (server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD) {
+        locks.output.printProgress(
+            "Server '%s' is dead, so it has confirmed no flush; repair replaces its copies"
+                .formatted(server.getName()));
+      }
+    }
     locks.output.printResult(
         response,
         "%s may be stopped; the lock expires in %s"
@@ -224,7 +242,12 @@ final class MaintenanceCommand {
     List<String> lockedServers =
         Objects.requireNonNullElseGet(
             servers, () -> force ? List.of() : locks.getLockedServers(lockId));
-    ReleaseLockResponse response = locks.release(lockId, lockedServers, force);
+    ReleaseLockResponse response =
+        locks.release(
+            ReleaseLockRequest.newBuilder()
+                .setLockId(lockId)
+                .addAllServers(lockedServers)
+                .setForce(force));
     locks.output.printResult(response, "Released");
   }
 
@@ -273,18 +296,7 @@ final class MaintenanceCommand {
         continue;
       }
       locks.output.printProgress("Wave %d of %d: %s".formatted(index + 1, waves.size(), wave));
-      // A failed run may have left this wave's lock, and have restarted some of its servers.
-      MaintenanceLockStatus lock =
-          locks
-              .acquire(terms.createRequest(wave).toBuilder().setDrainRestarted(true).build())
-              .getLock();
-      List<ServerStatus> drained = locks.confirmDrain(wave);
-      RestartCommand.runCommand(
-          executable,
-          wave,
-          Duration.ofMillis(Math.max(locks.timeout.toMillis(), lock.getRemainingMillis())));
-      locks.awaitRestart(drained);
-      locks.release(lock.getLockId(), wave, false);
+      restartWave(wave, executable, terms, locks);
       restarted.addAll(wave);
     }
     List<String> skipped =
@@ -294,6 +306,37 @@ final class MaintenanceCommand {
         "Restarted %d servers in %d waves%s"
             .formatted(
                 restarted.size(), waves.size(), skipped.isEmpty() ? "" : "; skipped " + skipped));
+  }
+
+  private static void restartWave(
+      List<String> wave, String executable, LockTerms terms, Locks locks)
+      throws IOException, InterruptedException {
+    long ownerId = new SecureRandom().nextLong() | 1;
+    try {
+      // A failed run may have left this wave's lock, and have restarted some of its servers.
+      MaintenanceLockStatus lock =
+          locks
+              .acquire(
+                  terms.createRequest(wave).toBuilder()
+                      .setOwnerId(ownerId)
+                      .setDrainRestarted(true)
+                      .build())
+              .getLock();
+      List<ServerStatus> drained = locks.confirmDrain(wave);
+      RestartCommand.runCommand(
+          executable,
+          wave,
+          Duration.ofMillis(Math.max(locks.timeout.toMillis(), lock.getRemainingMillis())));
+      locks.awaitRestart(drained);
+      locks.release(
+          ReleaseLockRequest.newBuilder()
+              .setLockId(lock.getLockId())
+              .addAllServers(wave)
+              .setOwnerId(ownerId));
+    } catch (IOException | RuntimeException e) {
+      locks.abandonLocks(ownerId, e);
+      throw e;
+    }
   }
 
   private static boolean isEligible(ServerStatus server) {

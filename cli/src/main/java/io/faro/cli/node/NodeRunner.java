@@ -32,6 +32,7 @@ public final class NodeRunner implements NodeLifecycle {
 
   private final NodeKind kind;
   private final Supplier<Map<String, String>> entries;
+  private final Configuration startConfiguration;
 
   /** Null if the options do not come from one file, as they do under a supervisor. */
   private final @Nullable Path configurationFile;
@@ -40,7 +41,9 @@ public final class NodeRunner implements NodeLifecycle {
       @Nullable StateDirectory state,
       NodeKind kind,
       Supplier<Map<String, String>> entries,
+      Configuration startConfiguration,
       @Nullable Path configurationFile) {
+    this.startConfiguration = startConfiguration;
     this.state = state;
     this.kind = kind;
     this.entries = entries;
@@ -68,9 +71,9 @@ public final class NodeRunner implements NodeLifecycle {
     String statePath = System.getenv(StateDirectory.ENVIRONMENT_VARIABLE);
     StateDirectory state = statePath == null ? null : new StateDirectory(Path.of(statePath));
     try (PidFile unused = state == null ? null : PidFile.acquire(state.getNodePidFile())) {
+      Configuration configuration = Configuration.parse(entries.get(), CheckMain.getOptions(kind));
       return node.applyAsInt(
-          Configuration.parse(entries.get(), CheckMain.getOptions(kind)),
-          new NodeRunner(state, kind, entries, configurationFile));
+          configuration, new NodeRunner(state, kind, entries, configuration, configurationFile));
     } catch (ConfigurationException e) {
       LOG.error("Invalid configuration: {}", e.getMessage());
       return EXIT_MISCONFIGURED;
@@ -102,6 +105,7 @@ public final class NodeRunner implements NodeLifecycle {
     } else if (state != null && configurationFile != null) {
       VersionCheck.checkVersion(kind, version, configurationFile);
     }
+    DirectoryCheck.checkNewDirectories(kind, startConfiguration, entries);
   }
 
   @Override

@@ -167,6 +167,10 @@ public final class CoordinatorService {
         (current, request) -> current.locks.releaseLock(request));
     addHandler(
         service,
+        AdminMethods.ABANDON_LOCKS,
+        (current, request) -> current.locks.abandonLocks(request));
+    addHandler(
+        service,
         AdminMethods.LIST_APPLICATIONS,
         (current, request) -> current.applications.listApplications(request));
     addHandler(

@@ -12,9 +12,11 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
+import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.DrainOrder;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.MaintenanceLockStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
@@ -84,6 +86,7 @@ public final class MaintenanceLocks {
                 request.getTtlMillis() == 0
                     ? settings.restartTimeout().toMillis()
                     : request.getTtlMillis())
+            .setOwnerId(request.getOwnerId())
             .setExternal(true);
     LockRecord existing = state.findLock(lockId);
     if (existing == null) {
@@ -92,16 +95,33 @@ public final class MaintenanceLocks {
       if (blockingReason.isPresent()) {
         return AcquireLockResponse.newBuilder().setWaitingReason(blockingReason.get()).build();
       }
+    } else if (existing.getOwnerId() != request.getOwnerId() && !existing.getAbandoned()) {
+      return AcquireLockResponse.newBuilder()
+          .setWaitingReason(
+              "lock '%s' belongs to another command; if that has ended, run 'faro maintenance release --lock %s'"
+                  .formatted(lockId, lockId))
+          .build();
     } else {
       renewLock(existing, servers, requested.getTtlMillis());
       lockCurrentIncarnations(lockId, servers, request.getDrainRestarted());
+      putLock(
+          getLock(lockId).toBuilder().setOwnerId(request.getOwnerId()).clearAbandoned().build());
     }
     Optional<String> drainObstacle = findDrainObstacle(servers);
     return AcquireLockResponse.newBuilder()
-        .setLock(describeLock(Objects.requireNonNull(state.findLock(lockId))))
+        .setLock(describeLock(getLock(lockId)))
         .setDrained(drainObstacle.isEmpty())
         .setWaitingReason(drainObstacle.orElse(""))
         .build();
+  }
+
+  public Empty abandonLocks(AbandonLocksRequest request) {
+    for (LockRecord lock : List.copyOf(state.getLocks())) {
+      if (lock.getExternal() && lock.getOwnerId() == request.getOwnerId()) {
+        putLock(lock.toBuilder().setAbandoned(true).build());
+      }
+    }
+    return Empty.getDefaultInstance();
   }
 
   public ReleaseLockResponse releaseLock(ReleaseLockRequest request) {
@@ -375,7 +395,8 @@ public final class MaintenanceLocks {
   }
 
   private static boolean mayRelease(ReleaseLockRequest request, LockRecord lock) {
-    return !request.getRepeated() || lock.getReleasing();
+    return (request.getOwnerId() == 0 || request.getOwnerId() == lock.getOwnerId())
+        && (!request.getRepeated() || lock.getReleasing());
   }
 
   private List<ServerRecord> resolveServersOfOneDomain(List<String> names) {
@@ -392,6 +413,10 @@ public final class MaintenanceLocks {
           "a lock needs one or more servers of one upgrade domain, got domains " + domains);
     }
     return servers;
+  }
+
+  private LockRecord getLock(String lockId) {
+    return Objects.requireNonNull(state.findLock(lockId));
   }
 
   private ServerRecord getServer(int serverId) {

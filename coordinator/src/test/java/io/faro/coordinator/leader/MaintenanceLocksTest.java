@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.coordinator.state.ClusterState;
+import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.MemberStatus;
@@ -192,14 +193,51 @@ class MaintenanceLocksTest {
     assertThat(cluster.getStatus().getLocks(0).getReleasing()).isFalse();
   }
 
+  @Test
+  void anotherCallerWaitsForALockUntilItsOwnerAbandonsIt() {
+    AcquireLockRequest.Builder request = AcquireLockRequest.newBuilder().addServers("s1");
+    acquire(request.setOwnerId(1));
+    cluster.failOver();
+    cluster.runSeconds(3);
+    assertThat(acquire(request.setOwnerId(1)).getDrained()).isTrue();
+
+    abandonLocks(2);
+    for (AcquireLockResponse response : List.of(acquire(request.setOwnerId(2)), acquire("s1"))) {
+      assertThat(response.getDrained()).isFalse();
+      assertThat(response.getWaitingReason()).contains("belongs to another command");
+    }
+
+    abandonLocks(1);
+    assertThat(acquire(request.setOwnerId(2)).getDrained()).isTrue();
+    assertThat(acquire(request.setOwnerId(3)).getDrained()).isFalse();
+
+    ReleaseLockRequest release =
+        ReleaseLockRequest.newBuilder().addServers("s1").setOwnerId(1).build();
+    cluster.call(leader -> leader.locks.releaseLock(release));
+    assertThat(cluster.getStatus().getLocks(0).getReleasing()).isFalse();
+  }
+
+  @Test
+  void runWaitsForTheLockOfAnAcquire() {
+    acquire("s1");
+    cluster.runSeconds(3);
+
+    assertThat(acquire(AcquireLockRequest.newBuilder().addServers("s1").setOwnerId(1)).hasLock())
+        .isFalse();
+  }
+
+  private void abandonLocks(long ownerId) {
+    AbandonLocksRequest request = AbandonLocksRequest.newBuilder().setOwnerId(ownerId).build();
+    cluster.call(leader -> leader.locks.abandonLocks(request));
+  }
+
+  private AcquireLockResponse acquire(AcquireLockRequest.Builder request) {
+    return cluster.call(leader -> leader.locks.acquireLock(request.build()));
+  }
+
   private AcquireLockResponse acquire(String... names) {
-    return cluster.call(
-        leader ->
-            leader.locks.acquireLock(
-                AcquireLockRequest.newBuilder()
-                    .addAllServers(List.of(names))
-                    .setTtlMillis(60_000)
-                    .build()));
+    return acquire(
+        AcquireLockRequest.newBuilder().addAllServers(List.of(names)).setTtlMillis(60_000));
   }
 
   private ReleaseLockResponse release(String name) {
