@@ -53,7 +53,7 @@ final class RaftFailureDetector {
       return Optional.of(
           new IOException("a write of the Raft log hangs; check the disk of data-dir"));
     }
-    if (responseStall.recordPoll(member.findLaggingResponseCount()) >= MAX_STALLED_POLLS) {
+    if (responseStall.recordPoll(member.findOldestPendingRequest()) >= MAX_STALLED_POLLS) {
       return Optional.of(
           new IOException("a Raft request of a peer hangs; check the disk of data-dir"));
     }

@@ -10,11 +10,13 @@ import io.faro.transport.rpc.Method;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.RaftConfigKeys;
@@ -64,7 +66,7 @@ final class RaftMember implements AutoCloseable {
   private final RaftServer server;
   private final RaftServer.Division division;
   private final AtomicLong receivedCount = new AtomicLong();
-  private final AtomicLong respondedCount = new AtomicLong();
+  private final NavigableSet<Long> pendingRequestIndexes = new ConcurrentSkipListSet<>();
   private volatile @Nullable IOException threadFailure;
 
   /** Starts the server with its gate closed. It blocks while the log is read. */
@@ -211,14 +213,10 @@ final class RaftMember implements AutoCloseable {
         : OptionalLong.empty();
   }
 
-  /**
-   * Returns the number of answered requests of peers if another is in progress; otherwise empty.
-   */
-  OptionalLong findLaggingResponseCount() {
-    long responseCount = respondedCount.get();
-    return responseCount < receivedCount.get()
-        ? OptionalLong.of(responseCount)
-        : OptionalLong.empty();
+  /** Returns the index of the oldest unanswered request of a peer. Later ones can overtake it. */
+  OptionalLong findOldestPendingRequest() {
+    Long requestIndex = pendingRequestIndexes.ceiling(0L);
+    return requestIndex == null ? OptionalLong.empty() : OptionalLong.of(requestIndex);
   }
 
   Optional<RaftPeer> findLeader() {
@@ -258,11 +256,12 @@ final class RaftMember implements AutoCloseable {
 
   RaftMessage receive(Method<RaftMessage, RaftMessage> method, RaftMessage message)
       throws IOException {
-    receivedCount.incrementAndGet();
+    long requestIndex = receivedCount.getAndIncrement();
+    pendingRequestIndexes.add(requestIndex);
     try {
       return rpc.receive(server, method, message);
     } finally {
-      respondedCount.incrementAndGet();
+      pendingRequestIndexes.remove(requestIndex);
     }
   }
 

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.faro.coordinator.proto.ChangeBatch;
+import io.faro.coordinator.proto.PeerIdentity;
+import io.faro.coordinator.proto.RaftMessage;
 import io.faro.core.Address;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -17,8 +21,15 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -192,6 +203,55 @@ class DamagedStorageTest {
         diskReturned.complete(true);
       }
     }
+  }
+
+  @Test
+  void hungVoteWriteIsAFailureWhileLaterRequestsAreAnswered() throws Exception {
+    try (RaftMember member = openMember()) {
+      member.getGate().offerFloor(VoteGate.EMPTY_POSITION);
+      await().atMost(Duration.ofSeconds(30)).until(() -> member.getInfo().isLeaderReady());
+      // Opening a named pipe blocks, and Ratis writes each new term to this file.
+      Path pipe = findFile("raft-meta").resolveSibling("raft-meta.tmp");
+      assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+      RaftFailureDetector detector = new RaftFailureDetector();
+      try {
+        // Without a target the leader steps down in its term, and then starts an election.
+        member.transferLeadership(null);
+        await().atMost(Duration.ofSeconds(30)).until(() -> member.getInfo().getCurrentTerm() == 2);
+        // The winner's first request ends the election, and waits for the thread that hangs.
+        new Thread(new FutureTask<>(() -> receiveHeartbeat(member, 2))).start();
+        await().atMost(Duration.ofSeconds(30)).until(() -> member.getInfo().isFollower());
+
+        Optional<IOException> failure = Optional.empty();
+        for (int pollCount = 0; pollCount < 301; pollCount++) {
+          // Of an earlier term, so that it cannot wait for another election on a slow machine.
+          receiveHeartbeat(member, 1);
+          failure = detector.pollFailure(member);
+        }
+        assertThat(failure).isPresent();
+      } finally {
+        RandomAccessFile reader = new RandomAccessFile(pipe.toFile(), "rw");
+        Files.deleteIfExists(pipe);
+        reader.close();
+      }
+    }
+  }
+
+  private static RaftMessage receiveHeartbeat(RaftMember member, long term) throws IOException {
+    PeerIdentity identity = member.getIdentity();
+    RaftGroupId groupId = RaftGroupId.valueOf(UUID.fromString(identity.getGroupId()));
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf("leader").toByteString())
+                    .setReplyId(RaftPeerId.valueOf(identity.getPeerId()).toByteString())
+                    .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(groupId.toByteString())))
+            .setLeaderTerm(term)
+            .build();
+    return member.receive(
+        PeerMethods.APPEND_ENTRIES,
+        RaftMessage.newBuilder().setBody(ByteString.copyFrom(request.toByteArray())).build());
   }
 
   /** Leads for one term, and returns the number of batches in the state. */
