@@ -78,7 +78,9 @@ groups:
         annotations:
           summary: Writers are faster than the fleet's disks, so flow control slows them.
       - alert: FaroServerLostBlocks
-        expr: increase(faro_server_data_losses_total[10m]) > 0
+        expr: >-
+          increase(faro_server_data_losses_total[10m]) > 0
+          or (faro_server_erased_starts_total > 0 unless faro_server_erased_starts_total offset 10m > 0)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lost its copy of some blocks."

@@ -7,6 +7,7 @@ import io.faro.core.runtime.Futures;
 import io.faro.server.drain.DrainController;
 import io.faro.server.drain.DrainController.State;
 import io.faro.server.membership.MembershipCheck;
+import io.faro.server.metrics.Counter;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;
 import io.faro.storage.ServerIdentity;
@@ -19,6 +20,7 @@ import io.faro.transport.proto.MountPoint;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.rpc.RpcException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -75,18 +77,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
 
   @Override
   public RegisterServerRequest newRegistration() {
-    RegisterServerRequest.Builder request = RegisterServerRequest.newBuilder();
-    state
-        .store
-        .getRecoveryResult()
-        .mountPoints()
-        .forEach(
-            (directory, mountPoint) ->
-                request.addMountPoints(
-                    MountPoint.newBuilder()
-                        .setDataDirectory(directory.toString())
-                        .setPath(mountPoint.toString())));
-    return request
+    return RegisterServerRequest.newBuilder()
+        .addAllMountPoints(listMountPoints())
         .setName(state.settings.name())
         .setClusterId(state.getIdentity().clusterId())
         .setServerId(state.getIdentity().serverId())
@@ -119,6 +111,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
         .thenRunAsync(
             () -> {
               state.setIdentity(assigned);
+              if (response.getReplacesDirectories()) {
+                LOG.warn("The data directories are empty, so this server has lost its blocks");
+                state.counters.add(Counter.ERASED_STARTS, 1);
+              }
               membership.recordRegistration(assigned.serverId());
             },
             state.loop);
@@ -144,6 +140,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
                     .mapToInt(Member::serverId)
                     .max()
                     .orElse(0))
+            .addAllMountPoints(listMountPoints())
             .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
@@ -247,6 +244,18 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   /** Returns how an exit at this moment would end. */
   Termination getTermination() {
     return new Termination(targetVersion, refusal);
+  }
+
+  private List<MountPoint> listMountPoints() {
+    return state.store.listMounts().stream()
+        .map(
+            mount ->
+                MountPoint.newBuilder()
+                    .setDataDirectory(mount.directory().toString())
+                    .setPath(mount.mountPoint())
+                    .setAdded(mount.added())
+                    .build())
+        .toList();
   }
 
   private boolean isDecommissioning() {

@@ -60,7 +60,7 @@ final class ServerComponents {
   final RequestHandlers handlers;
   final RpcServer rpcServer;
 
-  private final Counters counters = new Counters();
+  final Counters counters = new Counters();
   final ConnectionPool forwardConnections;
   private final Forwarder forwarder;
   private volatile ServerIdentity identity;

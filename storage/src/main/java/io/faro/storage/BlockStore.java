@@ -120,6 +120,9 @@ public interface BlockStore extends AutoCloseable {
   /** Verifies {@code entries}, also in memory, and treats corrupt ones as {@link #fetch} does. */
   CompletableFuture<Void> checkBlocks(ShuffleKey shuffle, BlockIndex entries);
 
+  /** As {@link #checkBlocks}, for the copies on disk, even of cached blocks. */
+  CompletableFuture<Void> checkFlushedBlocks(ShuffleKey shuffle, BlockIndex entries);
+
   /**
    * Deletes the blocks of attempts below {@code belowAttemptId} and rejects later pushes of them.
    * Deletions are durable from the next checkpoint; after a crash, the inventory shows which to
@@ -171,6 +174,8 @@ public interface BlockStore extends AutoCloseable {
   CompletableFuture<Void> verifyDisks();
 
   List<DiskStatus> listDisks();
+
+  List<DiskMount> listMounts();
 
   /** Starts moving a disk's data to the other disks. Completes when the order is durable. */
   CompletableFuture<Void> drainDisk(Path directory);

@@ -217,6 +217,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public CompletableFuture<Void> checkFlushedBlocks(ShuffleKey shuffle, BlockIndex entries) {
+    return closed ? failClosed() : reader.checkFlushedBlocks(shuffle, entries);
+  }
+
+  @Override
   public void deleteShuffle(ShuffleKey shuffle, long belowAttemptId) {
     lock.run(() -> catalog.deleteShuffle(shuffle, belowAttemptId));
     context.reportSpaceFreed();
@@ -292,6 +297,11 @@ public final class LocalBlockStore implements BlockStore {
   @Override
   public List<DiskStatus> listDisks() {
     return lock.call(() -> disks.listStatuses(buffer.getDirtyBytes()));
+  }
+
+  @Override
+  public List<DiskMount> listMounts() {
+    return lock.call(disks::listMounts);
   }
 
   @Override

@@ -1,9 +1,7 @@
 package io.faro.storage;
 
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
 /**
  * What a store found when it opened.
@@ -12,7 +10,6 @@ import java.util.Map;
  *     and all its segments were found; otherwise 0, and blocks may be missing
  * @param restoredBuffer whether the store took over the cache of that incarnation
  * @param problems missing disks and corrupt files, for the operator
- * @param mountPoints the mount point of each data directory; its own path if it is absent
  */
 public record RecoveryResult(
     ServerIdentity identity,
@@ -21,5 +18,4 @@ public record RecoveryResult(
     long blockCount,
     long storedBytes,
     Duration duration,
-    List<String> problems,
-    Map<Path, Path> mountPoints) {}
+    List<String> problems) {}

@@ -168,6 +168,41 @@ class DiskReplacementTest extends StoreFixture {
   }
 
   @Test
+  void refusesToReplaceAMissingDiskByAMountThatCoversIt() throws IOException {
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 50);
+    stop(5);
+    Path covered = unmount(firstDisk);
+    files.mountPoints.add(firstDisk);
+    open();
+
+    assertThatThrownBy(() -> store.addDisk(firstDisk).join()).hasMessageContaining("may cover");
+
+    assertThat(locate(SHUFFLE).incomplete()).isTrue();
+    stop(6);
+    mount(covered, firstDisk);
+    files.mountPoints.clear();
+    open();
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
+  void listsAnAddedDiskUntilItIsDrained() {
+    directories = List.of(firstDisk);
+    open();
+    files.mountPoints.add(secondDisk);
+
+    store.addDisk(secondDisk).join();
+
+    assertThat(store.listMounts())
+        .filteredOn(DiskMount::added)
+        .containsExactly(new DiskMount(secondDisk, secondDisk.toString(), true));
+    store.drainDisk(secondDisk).join();
+    waitUntil(() -> getState(secondDisk) == State.DRAINED);
+    assertThat(store.listMounts()).noneMatch(DiskMount::added);
+  }
+
+  @Test
   void aStrayIdentityBelowAMountPointIsNoDisk() throws IOException {
     open();
     crash();

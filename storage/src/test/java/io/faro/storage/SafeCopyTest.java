@@ -87,6 +87,34 @@ class SafeCopyTest extends StoreFixture {
   }
 
   @Test
+  void aCheckFindsCorruptionOnDiskBehindTheCache() throws IOException {
+    directories = List.of(firstDisk);
+    List<Block> expected = fillStore();
+    corruptBlock();
+    assertBlocks(readAll(SHUFFLE), expected);
+
+    store.checkFlushedBlocks(SHUFFLE, locate(SHUFFLE).entries()).join();
+
+    assertThat(countSafeCopies(SHUFFLE)).isEqualTo(expected.size() - 1);
+    assertThat(lossReports).hasSize(1);
+  }
+
+  @Test
+  void aDrainKeepsTheChecksumOfACorruptBlock() throws IOException {
+    directories = List.of(firstDisk);
+    List<Block> expected = fillStore();
+    restart();
+    corruptBlock();
+
+    store.addDisk(secondDisk).join();
+    store.drainDisk(firstDisk).join();
+    waitUntil(() -> getState(firstDisk) == State.DRAINED);
+
+    assertThat(readAll(SHUFFLE)).hasSize(expected.size() - 1).isSubsetOf(expected);
+    assertThat(lossReports).hasSize(1);
+  }
+
+  @Test
   @ExpectedToFail("a known issue; see journal/bug-unread-corruption.md")
   void aCorruptBlockThatNoReadHasMetIsNoCopy() throws IOException {
     directories = List.of(firstDisk);

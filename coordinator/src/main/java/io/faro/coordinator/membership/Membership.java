@@ -101,6 +101,12 @@ public final class Membership {
     String address = Address.parse(request.getAddress()).toString();
     ServerRecord server = findServerByName(request.getName());
     checkIdentity(request, server);
+    // A repeated first registration is no replacement.
+    boolean replacesDirectories =
+        request.getServerId() == 0
+            && server != null
+            && (server.getPreviousIncarnation() != 0
+                || server.getRegistration().getIncarnation() != request.getIncarnation());
     if (server == null) {
       server = addServer(request, address);
     } else if (request.getIncarnation() != server.getRegistration().getIncarnation()) {
@@ -110,6 +116,7 @@ public final class Membership {
     return RegisterServerResponse.newBuilder()
         .setClusterId(state.getCluster().getClusterId())
         .setServerId(getId(server))
+        .setReplacesDirectories(replacesDirectories)
         .build();
   }
 
@@ -141,12 +148,25 @@ public final class Membership {
         request.getDrained() || request.getPhase() == ServerPhase.SERVER_PHASE_RESTARTING;
     boolean lostBlocks = request.getLossCount() > server.getLossCount();
     boolean resumed = request.getResumeCount() > server.getRegistration().getResumeCount();
-    if (!server.getDead() && server.getDrained() == drained && !lostBlocks && !resumed) {
+    boolean disksChanged =
+        request.getMountPointsCount() > 0
+            && !request.getMountPointsList().equals(server.getRegistration().getMountPointsList());
+    if (!server.getDead()
+        && server.getDrained() == drained
+        && !lostBlocks
+        && !resumed
+        && !disksChanged) {
       return server;
     }
     ServerRecord.Builder updated = server.toBuilder().setDead(false).setDrained(drained);
     if (resumed) {
       updated.getRegistrationBuilder().setResumeCount(request.getResumeCount());
+    }
+    if (disksChanged) {
+      updated
+          .getRegistrationBuilder()
+          .clearMountPoints()
+          .addAllMountPoints(request.getMountPointsList());
     }
     if (lostBlocks) {
       raiseRepairEpoch(updated.setLossCount(request.getLossCount()));

@@ -153,8 +153,10 @@ public final class ReadService {
         /* acceptsProgress= */ false,
         entries.checkFetchSize(),
         () ->
-            store
-                .checkBlocks(shuffle, entries)
+            // A peer asks before it gives up its own copy, so the copy on disk must be intact.
+            (ApplicationTable.isFromApplication(call)
+                    ? store.checkBlocks(shuffle, entries)
+                    : store.checkFlushedBlocks(shuffle, entries))
                 .thenApply(
                     ignored -> new Reply<>(Empty.getDefaultInstance(), Unpooled.EMPTY_BUFFER)));
   }

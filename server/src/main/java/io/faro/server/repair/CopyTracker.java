@@ -99,18 +99,27 @@ final class CopyTracker {
 
   /** Returns the blocks that {@code peer} should get, in batches of about {@code batchBytes}. */
   List<BlockIndex> listMissing(Member peer, int batchBytes) {
-    List<BlockIndex> batches = new ArrayList<>();
-    long remainingBytes = 0;
+    BlockIndex missing = new BlockIndex();
     for (Holders holders : holdersByBlock.values()) {
       if (holders.peers.isEmpty() || completesPair(holders, peer)) {
-        int blockBytes = BlockFormat.HEADER_BYTES + page.getPayloadLength(holders.entryIndex);
-        if (blockBytes > remainingBytes) {
-          batches.add(new BlockIndex());
-          remainingBytes = batchBytes;
-        }
-        batches.get(batches.size() - 1).add(page, holders.entryIndex);
-        remainingBytes -= blockBytes;
+        missing.add(page, holders.entryIndex);
       }
+    }
+    return divideIntoBatches(missing, batchBytes);
+  }
+
+  /** Returns {@code entries} in batches of about {@code batchBytes}. */
+  static List<BlockIndex> divideIntoBatches(BlockIndex entries, int batchBytes) {
+    List<BlockIndex> batches = new ArrayList<>();
+    long remainingBytes = 0;
+    for (int index = 0; index < entries.size(); index++) {
+      int blockBytes = BlockFormat.HEADER_BYTES + entries.getPayloadLength(index);
+      if (blockBytes > remainingBytes) {
+        batches.add(new BlockIndex());
+        remainingBytes = batchBytes;
+      }
+      batches.get(batches.size() - 1).add(entries, index);
+      remainingBytes -= blockBytes;
     }
     return batches;
   }

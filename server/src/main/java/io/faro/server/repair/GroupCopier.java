@@ -147,6 +147,23 @@ final class GroupCopier {
   }
 
   private CompletableFuture<Void> findCopies(Member peer, CopyTracker tracker) {
+    return listCopies(peer, tracker)
+        .thenCompose(
+            pages ->
+                leaving && goal.copyCount() == 1 && !pages.isEmpty()
+                    ? verifyCopies(peer, pages).thenCompose(ignored -> listCopies(peer, tracker))
+                    : CompletableFuture.completedFuture(pages))
+        .thenComposeAsync(
+            pages ->
+                (leaving
+                        ? context.peers.checkServing(peer)
+                        : CompletableFuture.<Void>completedFuture(null))
+                    .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer, page))),
+            context.loop);
+  }
+
+  /** Returns the nonempty pages of the peer's copies that count and are still needed. */
+  private CompletableFuture<List<BlockIndex>> listCopies(Member peer, CopyTracker tracker) {
     List<BlockIndex> pages = new ArrayList<>();
     return context
         .peers
@@ -160,13 +177,17 @@ final class GroupCopier {
                 pages.add(tracker.filterIncomplete(page));
               }
             })
-        .thenComposeAsync(
-            ignored ->
-                leaving
-                    ? context.peers.checkServing(peer)
-                    : CompletableFuture.completedFuture(null),
-            context.loop)
-        .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer, page)));
+        .thenApplyAsync(
+            ignored -> pages.stream().filter(page -> page.size() > 0).toList(), context.loop);
+  }
+
+  /** A listing includes corruption that no read has met, and these copies will be the last ones. */
+  private CompletableFuture<Void> verifyCopies(Member peer, List<BlockIndex> pages) {
+    return runInSequence(
+        pages.stream()
+            .flatMap(page -> CopyTracker.divideIntoBatches(page, context.batchBytes).stream())
+            .iterator(),
+        batch -> context.peers.checkBlocks(peer, group, batch));
   }
 
   private CompletableFuture<Void> pushMissing(Member peer, CopyTracker tracker) {

@@ -8,6 +8,7 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
@@ -68,6 +69,20 @@ final class PeerClient implements AutoCloseable {
             .setFlush(flush)
             .build();
     return connectToPeer(peer).thenCompose(connection -> listPages(connection, request, sink));
+  }
+
+  /** Makes {@code peer} verify {@code entries} of its listing. Later ones omit corrupt blocks. */
+  CompletableFuture<Void> checkBlocks(Member peer, StoredGroup group, BlockIndex entries) {
+    CorruptionReport request =
+        CorruptionReport.newBuilder()
+            .setApplicationId(group.applicationId())
+            .setShuffleId(group.placement().shuffleId())
+            .setBlockIndex(ByteString.copyFrom(entries.encode()))
+            .build();
+    return connectToPeer(peer)
+        .thenCompose(
+            connection -> connection.call(Methods.REPORT_CORRUPTION, request, REQUEST_TIMEOUT))
+        .thenAcceptAsync(ignored -> {}, loop);
   }
 
   /** Fails unless {@code peer} takes writes, and so will flush what it holds before it stops. */

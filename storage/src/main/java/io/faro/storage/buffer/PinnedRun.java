@@ -27,12 +27,17 @@ public record PinnedRun(
   public static PinnedRun pin(Run run, RunBuffer buffer) {
     RunMemory memory = run.getMemory();
     if (memory == null) {
-      Segment segment = requireNonNull(run.getSegment());
-      segment.retain();
-      return ofSegment(run, segment, run.getSegmentOffset());
+      return pinSegment(run);
     }
     memory.referenceCount++;
     return new PinnedRun(run, memory, null, 0, buffer.seal(run, memory));
+  }
+
+  /** Pins the record of a flushed {@code run}. Call it with the store lock held. */
+  public static PinnedRun pinSegment(Run run) {
+    Segment segment = requireNonNull(run.getSegment());
+    segment.retain();
+    return ofSegment(run, segment, run.getSegmentOffset());
   }
 
   /** Returns a view of a stored run, without pinning its segment. */

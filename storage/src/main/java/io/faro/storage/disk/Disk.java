@@ -129,6 +129,14 @@ public final class Disk {
     return !recorded.equals(mountPoint) && recorded.startsWith(mountPoint);
   }
 
+  /**
+   * Returns whether a file system has been mounted over the directory that had the disk's files.
+   */
+  boolean isCoveredByMount() {
+    Path recorded = Path.of(recordedMountPoint);
+    return !recorded.equals(mountPoint) && mountPoint.startsWith(recorded);
+  }
+
   public boolean isUnmounted() {
     return unmounted;
   }

@@ -1,6 +1,7 @@
 package io.faro.storage.disk;
 
 import io.faro.core.Limits;
+import io.faro.storage.DiskMount;
 import io.faro.storage.DiskStatus;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.StorageException;
@@ -79,6 +80,18 @@ public final class DiskSet {
   public List<DiskStatus> listStatuses(long dirtyBytes) {
     boolean full = isFull(dirtyBytes);
     return disks.stream().map(disk -> disk.getStatus(full)).toList();
+  }
+
+  public List<DiskMount> listMounts() {
+    return disks.stream()
+        .filter(disk -> disk.id != 0)
+        .map(
+            disk ->
+                new DiskMount(
+                    disk.directory,
+                    disk.recordedMountPoint,
+                    disk.added && disk.drainState.mayHaveBlocks()))
+        .toList();
   }
 
   public boolean isAnySuspected() {
@@ -182,6 +195,11 @@ public final class DiskSet {
         throw new StorageException(
             "data directory %s is empty, and %s is not mounted; mount its disk or the replacement, or first give up its blocks with 'faro disk drain --force'"
                 .formatted(disk.directory, disk.recordedMountPoint));
+      }
+      if (!inspection.formatted() && disk.mayHaveUnknownRuns() && disk.isCoveredByMount()) {
+        throw new StorageException(
+            "data directory %s is empty, and the new mount %s may cover its blocks; unmount that and restart the server, or first give up the blocks with 'faro disk drain --force'"
+                .formatted(disk.directory, disk.getMountPoint()));
       }
       if (inspection.hasSegments() && inspection.owners().isEmpty()) {
         throw new StorageException(

@@ -55,6 +55,7 @@ final class ReadOperation {
   private final ShuffleKey shuffle;
   private final ReadControl control;
   private volatile List<Selection> loadedSelections = List.of();
+  private volatile boolean bypassingBuffer;
   private volatile boolean usedDisk;
   private volatile boolean skippedUnavailableRun;
   private volatile boolean skippedUncachedRun;
@@ -74,6 +75,11 @@ final class ReadOperation {
     this.control = control;
   }
 
+  /** Makes this read use the segment of each flushed run, even if the buffer has the run. */
+  void bypassBuffer() {
+    bypassingBuffer = true;
+  }
+
   /** Pins those of {@code runs} that are readable. Call it with the store lock held. */
   List<PinnedRun> pin(List<Run> runs) {
     List<PinnedRun> added = new ArrayList<>(runs.size());
@@ -83,7 +89,8 @@ final class ReadOperation {
       } else if (control.safeCopiesOnly() && !run.isSafeCopy()) {
         skippedUnavailableRun = true;
       } else if (!run.isUnreadable()) {
-        added.add(PinnedRun.pin(run, buffer));
+        boolean fromSegment = bypassingBuffer && run.getSegment() != null;
+        added.add(fromSegment ? PinnedRun.pinSegment(run) : PinnedRun.pin(run, buffer));
       } else if (run.isUnavailable()) {
         skippedUnavailableRun = true;
       }

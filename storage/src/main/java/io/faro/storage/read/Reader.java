@@ -92,9 +92,25 @@ public final class Reader {
 
   public CompletableFuture<ByteBuf> fetch(
       ShuffleKey key, BlockIndex requests, boolean verifyMemory, ReadControl control) {
+    return loadBlocks(
+        new ReadOperation(context, buffer, cache, loader, key, control),
+        key,
+        requests,
+        verifyMemory);
+  }
+
+  /** Reads indexes and blocks from the disks, past every cache, and so finds their corruption. */
+  public CompletableFuture<Void> checkFlushedBlocks(ShuffleKey key, BlockIndex requests) {
+    ReadOperation read =
+        new ReadOperation(context, buffer, new RunPartCache(0), loader, key, ReadControl.DEFAULT);
+    read.bypassBuffer();
+    return loadBlocks(read, key, requests, /* verifyMemory= */ true).thenAccept(ByteBuf::release);
+  }
+
+  private CompletableFuture<ByteBuf> loadBlocks(
+      ReadOperation read, ShuffleKey key, BlockIndex requests, boolean verifyMemory) {
     requests.checkFetchSize();
     Map<Long, int[]> requestsByRun = groupByRun(requests);
-    ReadOperation read = new ReadOperation(context, buffer, cache, loader, key, control);
     Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
     boolean[] answered = new boolean[requests.size()];
     return findBlocks(

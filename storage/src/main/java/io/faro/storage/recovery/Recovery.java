@@ -12,14 +12,11 @@ import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.Checkpoint;
 import io.faro.storage.handoff.BufferHandoff;
 import io.faro.storage.write.Checkpointer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -78,8 +75,6 @@ public final class Recovery {
         new RunInstaller(catalog, segments).installAtStart(found, checkpointedIncarnation != 0);
     long storedBytes = catalog.getStoredBytes();
     ServerIdentity identity = disks.getIdentity();
-    Map<Path, Path> mountPoints = new TreeMap<>();
-    disks.getDisks().forEach(disk -> mountPoints.put(disk.directory, disk.getMountPoint()));
     List.copyOf(disks.getDisks()).stream().filter(disk -> !disk.attached).forEach(disks::release);
     long stoppedIncarnation = hasReturnedDisk(found) ? 0 : checkpointedIncarnation;
     CompletableFuture<Boolean> restored = handoff.restore(stoppedIncarnation);
@@ -99,8 +94,7 @@ public final class Recovery {
                     blockCount,
                     storedBytes,
                     Duration.ofNanos(context.platform.getNanoTime() - startNanos),
-                    List.copyOf(problems),
-                    mountPoints));
+                    List.copyOf(problems)));
   }
 
   /**
