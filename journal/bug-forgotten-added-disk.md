@@ -12,4 +12,10 @@ a copy of its identity file. The outdated copy is deleted first, which makes roo
 
 **Cost.** One more small file in each data directory, which earlier versions ignore.
 
-**Limit.** If every directory of `data-dirs` is replaced while the server is down, nothing leads to an added one.
+**The first fix left a gap.** If every directory of `data-dirs` is replaced while the server is down, nothing local leads to an added one. The documented steps reach that:
+add a disk, drain the only configured one, swap it, restart. On real processes the server then registered as erased, and readers got `DataLossException`.
+
+Heartbeats now carry the directories and whether each was added, and the leader keeps them in the server's record. It refuses a server without an identity that lacks
+an added directory, and names it. With that directory in `data-dirs`, the server starts with its blocks. `EmptyDirectoriesTest.refusesAStartThatOverlooksAnAddedDisk` and
+`DiskReplacementTest.listsAnAddedDiskUntilItIsDrained` test it. This adds two fields, and some bytes for each disk to each heartbeat.
+It needs one heartbeat to a leader of 0.2.1 after the addition; without one, no surviving state names the directory.
