@@ -7,6 +7,7 @@ import io.faro.testing.harness.BenchCluster;
 import io.faro.testing.harness.FleetSampler;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.history.AcknowledgementTap;
+import io.faro.testing.history.MemoryLoss;
 import io.faro.testing.history.PushedBlock;
 import io.faro.testing.history.StopEffect;
 import io.faro.testing.load.FaroEngine;
@@ -73,6 +74,7 @@ final class Overload {
   private final List<JobRecord> jobs = new ArrayList<>();
   private final List<StopEffect> effects = new ArrayList<>();
   private long unsavedBlockCount;
+  private int explainedLossCount;
 
   Overload(BenchCluster cluster) {
     this.cluster = cluster;
@@ -85,8 +87,15 @@ final class Overload {
    */
   void runDuringBurst(long seed, Burst burst, List<LocalNode> servers, Action outage)
       throws Exception {
+    runDuringBurst(seed, burst, servers, outage, /* crashesSeveralDomains= */ false);
+  }
+
+  /** With {@code crashesSeveralDomains}, a job may fail if {@link MemoryLoss} explains that. */
+  void runDuringBurst(
+      long seed, Burst burst, List<LocalNode> servers, Action outage, boolean crashesSeveralDomains)
+      throws Exception {
     for (int index = 0; index < MAX_BURST_COUNT; index++) {
-      if (tryRunDuringBurst(seed, burst, servers, outage)) {
+      if (tryRunDuringBurst(seed, burst, servers, outage, crashesSeveralDomains)) {
         return;
       }
       LOG.warn("A burst ended before the mean dirty fraction reached {}", burst.minDirtyFraction());
@@ -95,7 +104,8 @@ final class Overload {
   }
 
   /** Returns false, without running {@code outage}, if the burst ends before the buffers fill. */
-  private boolean tryRunDuringBurst(long seed, Burst burst, List<LocalNode> servers, Action outage)
+  private boolean tryRunDuringBurst(
+      long seed, Burst burst, List<LocalNode> servers, Action outage, boolean crashesSeveralDomains)
       throws Exception {
     Set<Integer> serverIds = servers.stream().map(cluster::getServerId).collect(Collectors.toSet());
     Map<String, String> properties = cluster.getClientProperties();
@@ -126,7 +136,8 @@ final class Overload {
       outage.run();
       long returnNanos = System.nanoTime();
       List<JobRecord> burstJobs = runs.stream().map(CompletableFuture::join).toList();
-      List<PushedBlock> blocks = Objects.requireNonNull(tap.get()).listPushedBlocks();
+      AcknowledgementTap wire = Objects.requireNonNull(tap.get());
+      List<PushedBlock> blocks = wire.listPushedBlocks();
       unsavedBlockCount += blocks.stream().filter(block -> block.savedNanos().isEmpty()).count();
       StopEffect effect =
           StopEffect.measureStop(blocks, serverIds, stopNanos, returnNanos, System.nanoTime());
@@ -139,7 +150,16 @@ final class Overload {
           TransferStatistics.mergeAll(burstJobs)
               .map(TransferStatistics::maxWriteRedirectSeconds)
               .orElse(Double.NaN));
-      jobs.addAll(burstJobs);
+      for (JobRecord job : burstJobs) {
+        String failure = job.failure();
+        if (crashesSeveralDomains
+            && failure != null
+            && MemoryLoss.explainsFailure(failure, serverIds, wire::getAcknowledgements)) {
+          explainedLossCount++;
+        } else {
+          jobs.add(job);
+        }
+      }
       effects.add(effect);
       return true;
     }
@@ -159,6 +179,7 @@ final class Overload {
                     .put("overload_max_write_redirect_s", statistics.maxWriteRedirectSeconds())
                     .requireAtMost(Report.PROMISED_REDIRECT_SECONDS));
     if (!effects.isEmpty()) {
+      report.put("overload_jobs_with_explained_loss", explainedLossCount);
       report.put("overload_unsaved_blocks", unsavedBlockCount).requireAtMost(0);
       report
           .put("overload_max_wire_redirect_s", findMaximum(StopEffect::redirectSeconds))

@@ -96,7 +96,11 @@ public final class OverloadScenario extends Scenario {
         List<LocalNode> servers = outage == Outage.NONE ? List.of() : drawnServers;
         control.throttleAllDisks();
         overload.runDuringBurst(
-            random.nextLong(), burst, servers, () -> injectOutage(outage, servers, control));
+            random.nextLong(),
+            burst,
+            servers,
+            () -> injectOutage(outage, servers, control),
+            outage == Outage.POWER_LOSS && stoppedDomainCount > 1);
         control.waitUntilRecovered();
       }
       overload.addToReport(report);

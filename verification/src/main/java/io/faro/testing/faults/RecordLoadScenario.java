@@ -31,6 +31,13 @@ public final class RecordLoadScenario extends Scenario {
   @Option(names = "--duration", description = "The time during which jobs arrive.")
   private Duration duration = Duration.ofMinutes(1);
 
+  @Option(
+      names = "--finish-time",
+      description =
+          "The time over which the jobs that are idle after --duration resume. With 0 they all"
+              + " read at once, for which slow disks need more than the 5 s that the check allows.")
+  private Duration finishTime = Duration.ZERO;
+
   @Option(names = "--shard", description = "This machine's index. Each shard has other jobs.")
   private int shardIndex;
 
@@ -43,6 +50,7 @@ public final class RecordLoadScenario extends Scenario {
             new RecordedLoad(loadOptions, cluster.getClientProperties(), shardSeed, history)) {
       load.start();
       Thread.sleep(duration.toMillis());
+      load.expediteJobsGradually(finishTime);
     }
     HistorySummary.addToReport(HistoryFile.read(List.of(historyPath)), report);
   }

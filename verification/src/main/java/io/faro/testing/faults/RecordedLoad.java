@@ -120,10 +120,20 @@ final class RecordedLoad implements AutoCloseable {
         .join();
   }
 
+  /** Stops the arrivals, and ends the idle times of the running jobs evenly over {@code period}. */
+  void expediteJobsGradually(Duration period) throws InterruptedException {
+    stopArrivals();
+    List<RecordedJob> jobs = List.copyOf(runningJobs.keySet());
+    for (RecordedJob job : jobs) {
+      job.expedite();
+      TimeUnit.NANOSECONDS.sleep(period.toNanos() / jobs.size());
+    }
+  }
+
   /** Stops the arrivals, finishes the running jobs and closes the clients. */
   @Override
   public void close() {
-    CompletableFuture.runAsync(() -> stopped = true, loop).join();
+    stopArrivals();
     finishRunningJobs();
     CompletableFuture.supplyAsync(() -> currentDriver, loop)
         .thenCompose(driver -> Objects.requireNonNull(driver).application.end())
@@ -133,6 +143,10 @@ final class RecordedLoad implements AutoCloseable {
     context.clients().forEach(client -> client.client().close());
     network.close();
     platform.close();
+  }
+
+  private void stopArrivals() {
+    CompletableFuture.runAsync(() -> stopped = true, loop).join();
   }
 
   /** Gives the clients each replication path in turn. */
