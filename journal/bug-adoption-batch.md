@@ -4,7 +4,7 @@
 
 **Cause.** Each adoption splits a range of unknown ids and wrote the whole cluster record again. One inventory so made a log entry of quadratic size, which Ratis refused.
 
-**Fix.** A batch keeps only its last cluster record, and adoptions may start a new batch at 256 KiB. A failed append is logged. The ranges now expire (`bug-reissued-ids.md`).
+**Fix.** A batch keeps only its last cluster record, and adoptions may start a new batch at 256 KiB. A failed append is logged. The number of ranges now has a bound (`bug-reissued-ids.md`).
 A new record type would be smaller, but followers of 0.1.0 could not apply it.
 
 **Test.** `RolledBackLogTest.manyLostApplicationsAreAdoptedInBoundedLogEntries`.

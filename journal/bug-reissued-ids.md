@@ -6,7 +6,8 @@
 **Cause.** Both ids were counters in the log. They skipped ahead only after `recover` or after a peer had revealed the loss, and a registration could come first.
 
 **Application ids.** No leader continues its predecessor's sequence. Its first id is the clock, at 2^20 ids a second, or a random offset from the counter if the clock is behind it.
-The skipped range is recorded as unknown, so a lost application in it is adopted and not deleted. The ranges expire after `lease-timeout`, as a lease in them would have.
+The skipped range is recorded as unknown, so a lost application in it is adopted and not deleted. At first the ranges expired after `lease-timeout`, which narrowed the promise
+that a recovery keeps a lost application. Now the newest 1,000 stay (`lostApplicationIsAdoptedLongAfterTheRecovery`), which adds at most about 20 KB to each registration's log entry.
 
 **Server ids** cannot do the same. Every lease carries an array indexed by them, and coordinators of 0.2.0 refuse ids above 1,000,000. A million ids cannot follow a clock for years and also
 admit 400 servers in a second, and random ones would repeat in 15% of the cases in which 400 were lost and 400 added. So the evidence comes from the servers:

@@ -27,6 +27,10 @@ final class ApplicationActivity {
   private ApplicationState state = ApplicationState.APPLICATION_STATE_RUNNING;
   private long endEpochMillis;
   private long renewedMillis;
+
+  /** On the leader's clock; 0 if this leader has not heard the driver. */
+  private long driverHeardMillis;
+
   private long storedBytes;
   private long writtenBytes;
 
@@ -79,6 +83,14 @@ final class ApplicationActivity {
 
   void renewLease(long nowMillis) {
     renewedMillis = nowMillis;
+  }
+
+  void setDriverHeardMillis(long nowMillis) {
+    driverHeardMillis = nowMillis;
+  }
+
+  long getDriverHeardMillis() {
+    return driverHeardMillis;
   }
 
   long getRenewedMillis() {

@@ -7,6 +7,7 @@ import io.faro.coordinator.state.InitialStates;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.runtime.Platform;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -18,6 +19,9 @@ import java.util.stream.Stream;
  * rolled back unnoticed between any two leaders, so no leader continues its predecessor's sequence.
  */
 final class ApplicationIds {
+  /** Each registration rewrites the ranges. A leader adds one, and each adoption up to one. */
+  private static final int MAX_UNKNOWN_RANGES = 1_000;
+
   private final Platform platform;
   private final StateWriter writer;
   private final ClusterState state;
@@ -93,8 +97,8 @@ final class ApplicationIds {
   }
 
   /**
-   * Forgets the unknown ids if none was added after {@code maxExpiredMillis}. A renewal or a report
-   * would have adopted its application, so the leases of the others have expired.
+   * Forgets the oldest ranges beyond the maximum count, if none was added after {@code
+   * maxExpiredMillis}. A renewal or a report would have adopted an application in them by then.
    */
   void expireUnknownIds(long leaseMillis, long maxExpiredMillis) {
     List<IdRange> ranges = state.getCluster().getUnknownApplicationIdsList();
@@ -102,8 +106,16 @@ final class ApplicationIds {
     if (end > unknownEnd) {
       unknownEnd = end;
       unknownSinceMillis = leaseMillis;
-    } else if (!ranges.isEmpty() && unknownSinceMillis <= maxExpiredMillis) {
-      writer.writeCluster(state.getCluster().toBuilder().clearUnknownApplicationIds());
+    } else if (ranges.size() > MAX_UNKNOWN_RANGES && unknownSinceMillis <= maxExpiredMillis) {
+      List<IdRange> keptRanges =
+          ranges.stream()
+              .sorted(Comparator.comparingLong(IdRange::getStart))
+              .skip(ranges.size() - MAX_UNKNOWN_RANGES)
+              .toList();
+      writer.writeCluster(
+          state.getCluster().toBuilder()
+              .clearUnknownApplicationIds()
+              .addAllUnknownApplicationIds(keptRanges));
     }
   }
 

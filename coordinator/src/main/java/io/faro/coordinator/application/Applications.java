@@ -38,10 +38,13 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The applications: ids, leases, deletions and quotas. */
@@ -60,6 +63,7 @@ public final class Applications {
   private final ClusterState state;
   private final Membership membership;
   private final LeaseClock leaseClock;
+  private final UnreportedActivity unreportedActivity;
   private final ApplicationIds ids;
   private final Deletions deletions;
   private final Quota quota;
@@ -85,6 +89,7 @@ public final class Applications {
     this.state = writer.getState();
     this.membership = membership;
     this.leaseClock = new LeaseClock(clock, writer, membership);
+    this.unreportedActivity = new UnreportedActivity(settings, clock, membership);
     this.ids = new ApplicationIds(platform, writer);
     this.deletions = new Deletions(writer, platform.getRandom().nextLong());
     this.quota = new Quota(settings.applicationQuotaBytes(), state, membership);
@@ -105,14 +110,16 @@ public final class Applications {
           "the cluster has its maximum of " + MAX_APPLICATIONS + " applications");
     }
     long applicationId = ids.issueId();
-    addApplication(
-        applicationId,
-        requestDigest,
-        RegisterApplicationRequest.newBuilder()
-            .setName(Checks.sanitize(request.getName()))
-            .setUser(Checks.sanitize(request.getUser()))
-            .setExternalId(Checks.sanitize(request.getExternalId()))
-            .setDiskDurability(request.getDiskDurability()));
+    ApplicationActivity application =
+        addApplication(
+            applicationId,
+            requestDigest,
+            RegisterApplicationRequest.newBuilder()
+                .setName(Checks.sanitize(request.getName()))
+                .setUser(Checks.sanitize(request.getUser()))
+                .setExternalId(Checks.sanitize(request.getExternalId()))
+                .setDiskDurability(request.getDiskDurability()));
+    application.setDriverHeardMillis(clock.getMillis());
     return applicationId;
   }
 
@@ -123,6 +130,7 @@ public final class Applications {
       throw newEndFailure(request.getApplicationId());
     }
     application.renewLease(leaseClock.getMillis());
+    application.setDriverHeardMillis(clock.getMillis());
     deletions.add(application.getId(), request.getDeletionsList());
   }
 
@@ -161,6 +169,8 @@ public final class Applications {
   /** Replaces the usage of one server, and adds what it must delete or refuse to the response. */
   public void recordInventory(
       int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
+    boolean wasAbsent =
+        unreportedActivity.recordReport(serverId) && !getUsage(serverId).isStopped();
     getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
     response.addAllDeletions(deletions.findMissed(serverId, inventory));
     if (response.getDeletionsCount() > 0) {
@@ -181,7 +191,7 @@ public final class Applications {
         response.addEndedApplicationIds(applicationId);
         application = endedById.get(applicationId);
       } else {
-        if (usage.getActive()) {
+        if (usage.getActive() || wasAbsent) {
           application.renewLease(leaseClock.getMillis());
         }
         if (quota.isExceededBy(application)) {
@@ -204,6 +214,7 @@ public final class Applications {
     getUsage(serverId).markReplaced();
     usageByServerId.remove(serverId);
     deletions.removeServer(serverId);
+    unreportedActivity.removeServer(serverId);
   }
 
   /** Updates the quota and the usage, and ends the applications whose lease has expired. */
@@ -217,14 +228,21 @@ public final class Applications {
     state.getServers().stream()
         .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)
         .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
-    summaryLog.logEndedBefore(clock.getMillis() - getInventoryDelayMillis());
+    summaryLog.logEndedBefore(clock.getMillis() - unreportedActivity.getReportDelayMillis());
     leaseClock.tick();
     long maxExpiredMillis = leaseClock.getConfirmedMillis() - getLeaseMillis();
     ids.expireUnknownIds(leaseClock.getMillis(), maxExpiredMillis);
-    runningById.values().stream()
-        .filter(application -> application.getRenewedMillis() < maxExpiredMillis)
-        .toList()
-        .forEach(application -> recordEnd(application, ApplicationState.APPLICATION_STATE_EXPIRED));
+    Set<ApplicationActivity> expired =
+        runningById.values().stream()
+            .filter(application -> application.getRenewedMillis() < maxExpiredMillis)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+    for (ServerRecord server : state.getServers()) {
+      if (!expired.isEmpty()) {
+        unreportedActivity.removePossibleUsers(server, getUsage(Membership.getId(server)), expired);
+      }
+    }
+    expired.forEach(
+        application -> recordEnd(application, ApplicationState.APPLICATION_STATE_EXPIRED));
   }
 
   /** Logs the summaries that still wait for the servers' last reports. */
@@ -264,7 +282,8 @@ public final class Applications {
    * read.timeout, so no open read that has used some of it may meet one.
    */
   public Optional<String> findEndangeredRead() {
-    long oldestMillis = clock.getMillis() - WAIT_REPORT_MILLIS - getInventoryDelayMillis();
+    long oldestMillis =
+        clock.getMillis() - WAIT_REPORT_MILLIS - unreportedActivity.getReportDelayMillis();
     if (oldestMillis < 0 && hasDiskDurability()) {
       return Optional.of("the new leader waits for the reports of delayed reads");
     }
@@ -347,11 +366,6 @@ public final class Applications {
 
   private ServerUsage getUsage(int serverId) {
     return usageByServerId.computeIfAbsent(serverId, id -> new ServerUsage());
-  }
-
-  /** Returns how late a server reports at most: an inventory interval and two heartbeats. */
-  private long getInventoryDelayMillis() {
-    return membership.getInventoryIntervalMillis() + 2_000;
   }
 
   /**

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What one server adds to the stored and the written bytes of the applications. */
@@ -36,6 +38,16 @@ final class ServerUsage {
   private boolean stopped;
   private boolean returned;
   private boolean reportSkipped;
+
+  /** Returns whether the server is in a planned stop, and so serves nothing. */
+  boolean isStopped() {
+    return stopped;
+  }
+
+  /** Returns the applications of the last report. */
+  Set<ApplicationActivity> listApplications() {
+    return shares.stream().map(Share::application).collect(Collectors.toSet());
+  }
 
   /** Stops counting what the server stores now. It still counts as written, for its new copies. */
   void markReplaced() {

@@ -12,6 +12,7 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,12 +52,31 @@ class RolledBackLogTest {
   }
 
   @Test
-  void unknownIdsExpireLikeLeases() {
-    register("first");
-    cluster.runSeconds(590);
-    assertThat(readCluster().getUnknownApplicationIdsList()).isNotEmpty();
+  void lostApplicationIsAdoptedLongAfterTheRecovery() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    long lostId = register("lost");
+    cluster.log.recoverFrom(backup);
+    cluster.failOver();
+    cluster.runSeconds(2_000);
+    reportApplications(List.of(lostId));
+
+    assertThat(cluster.getStatus().getApplicationCount()).isOne();
+    assertThat(server.lastInventoryResponse.getEndedApplicationIdsList()).isEmpty();
+  }
+
+  @Test
+  void unknownRangesBeyondTheMaximumExpireLikeLeases() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    long firstId = register("lost");
+    cluster.log.recoverFrom(backup);
+    cluster.failOver();
+    reportApplications(LongStream.range(0, 1_500).mapToObj(index -> firstId + 2 * index).toList());
+    cluster.runSeconds(585);
+    assertThat(readCluster().getUnknownApplicationIdsList()).hasSize(1_501);
     cluster.runSeconds(20);
-    assertThat(readCluster().getUnknownApplicationIdsList()).isEmpty();
+    assertThat(readCluster().getUnknownApplicationIdsList())
+        .hasSize(1_000)
+        .allMatch(range -> range.getStart() > firstId + 1_000);
   }
 
   @Test

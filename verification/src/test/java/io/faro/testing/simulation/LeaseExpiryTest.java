@@ -7,6 +7,7 @@ import io.faro.client.Application;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.ApplicationRequest;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,30 @@ class LeaseExpiryTest extends SimulationTestBase {
     assertThat(cluster.await("the concurrent call", concurrentCall)).isSameAs(successor);
     assertThat(driver.readShuffle(driver.writeShuffle(successor, 0, "recomputed")))
         .isEqualTo("recomputed");
+  }
+
+  @Test
+  void driverThatIsCutOffWithAServerKeepsWhatItReads() {
+    SimulatedClient.Shuffle shuffle = driver.writeShuffle(application, 0, "text");
+    int serverId = shuffle.handle().getPlacement(0).pinnedServerIds().get(0);
+    SimulatedServer server =
+        cluster.getServers().stream()
+            .filter(holder -> cluster.getStatus(holder).getServerId() == serverId)
+            .findAny()
+            .orElseThrow();
+    Set<String> rackHosts = Set.of("driver", server.getHost());
+    Runnable reconnect =
+        cluster.network.partition(
+            (source, destination) -> rackHosts.contains(source) != rackHosts.contains(destination));
+    for (int minute = 0; minute < 12; minute++) {
+      cluster.scheduler.runFor(Duration.ofMinutes(1));
+      assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+    }
+    reconnect.run();
+    cluster.scheduler.runFor(Duration.ofMinutes(1));
+
+    assertThat(application.hasEnded()).isFalse();
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
   }
 
   @Test
