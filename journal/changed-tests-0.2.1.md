@@ -53,4 +53,4 @@ The other modified test files only gained tests.
 | P35 | A server that starts without a leader takes writes after 3 to 5 s. | Cost of L3's fix. |
 | P49 | After a failover with many missing servers, repair can start after 60 s instead of 10 s. | Cost of K12's fix. |
 | P167 | A version that has served is left only with the coordinators' consent. | Cost of C2's fix. |
-| P69, P97 | A lost registration is recovered only within `lease-timeout`. An added disk is lost if all of `data-dirs` is replaced. | Narrow conditions. |
+| P97 | An added disk is lost if all of `data-dirs` is replaced. | Narrow conditions. |
