@@ -7,6 +7,6 @@
 **Fix.** After a `handshake_failure` alert, the process uses the JDK's provider for later outgoing connections, and logs that. Every caller that opens a process's first connection retries.
 A forged alert can only select the slower provider, with the same protocol and verification.
 
-**Test.** `TlsTest.connectsAfterOneRefusalIfOnlyTheNodeHasAP521Key`.
+**Test.** `TlsTest.connectsAfterOneRefusalIfOnlyTheNodeHasAKeyThatBoringSslLacks`.
 
 **Cost.** One failed connection for each such process.

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TlsTest {
   private static final String CONNECTED = "connected";
@@ -40,18 +42,21 @@ class TlsTest {
     assertThat(serverEngine).isInstanceOf(OpenSslEngine.class);
   }
 
-  @Test
-  void connectsToANodeWithAP521Key() throws Exception {
-    Path identityFile = createIdentity("secp521r1");
+  @ParameterizedTest
+  @ValueSource(strings = {"secp521r1", "RSA", "RSASSA-PSS", "Ed25519", "Ed448"})
+  void connectsToANodeWithAnyKeyType(String keyType) throws Exception {
+    Path identityFile = createIdentity(keyType);
     assertThat(connectClient(identityFile, identityFile, "127.0.0.1")).isEqualTo(CONNECTED);
   }
 
-  @Test
-  void connectsAfterOneRefusalIfOnlyTheNodeHasAP521Key() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"secp521r1", "RSASSA-PSS", "Ed25519"})
+  void connectsAfterOneRefusalIfOnlyTheNodeHasAKeyThatBoringSslLacks(String keyType)
+      throws Exception {
     Path authorityFile = directory.resolve("authority.pem");
     Certificates.generateAuthority(directory, "authority").writeIdentity(authorityFile);
     Path identityFile = directory.resolve("node.pem");
-    Certificates.generate(directory, "node", "secp521r1")
+    Certificates.generate(directory, "node", keyType)
         .signWith(directory, "node", "authority")
         .writeIdentity(identityFile);
     Tls clientTls = Tls.forClient(Optional.of(authorityFile));
@@ -91,9 +96,9 @@ class TlsTest {
         .contains("localhost");
   }
 
-  private Path createIdentity(String curveName) throws Exception {
-    Path file = directory.resolve(curveName + ".pem");
-    Certificates.generate(directory, curveName, curveName).writeIdentity(file);
+  private Path createIdentity(String keyType) throws Exception {
+    Path file = directory.resolve(keyType + ".pem");
+    Certificates.generate(directory, keyType, keyType).writeIdentity(file);
     return file;
   }
 

@@ -24,23 +24,25 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
     return generate(directory, name, "secp256r1", "BasicConstraints:critical=ca:true");
   }
 
-  public static Certificates generate(Path directory, String name, String curveName)
+  /** {@code keyType} is the name of a NIST curve, or of another key algorithm. */
+  public static Certificates generate(Path directory, String name, String keyType)
       throws IOException, InterruptedException, GeneralSecurityException {
-    return generate(directory, name, curveName, "SAN=ip:127.0.0.1");
+    return generate(directory, name, keyType, "SAN=ip:127.0.0.1");
   }
 
   private static Certificates generate(
-      Path directory, String name, String curveName, String extension)
+      Path directory, String name, String keyType, String extension)
       throws IOException, InterruptedException, GeneralSecurityException {
     Path storeFile = directory.resolve(name + ".p12");
+    boolean isCurve = keyType.startsWith("secp");
     CommandResult.runProcess(
             directory,
             Path.of(System.getProperty("java.home"), "bin", "keytool"),
             "-genkeypair",
             "-keyalg",
-            "EC",
-            "-groupname",
-            curveName,
+            isCurve ? "EC" : keyType,
+            isCurve ? "-groupname" : "-storetype",
+            isCurve ? keyType : "PKCS12",
             "-alias",
             name,
             "-dname",

@@ -12,9 +12,9 @@ import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The TLS context of outgoing connections. BoringSSL offers no signature algorithm for a P-521 key,
- * and a client cannot see the nodes' keys in advance. So after a listener has refused its offer,
- * later connections use the JDK's provider. Thread-safe.
+ * The TLS context of outgoing connections. BoringSSL offers no signature algorithm for a P-521,
+ * EdDSA or RSA-PSS key, and a client cannot see the nodes' keys in advance. So after a listener has
+ * refused its offer, later connections use the JDK's provider. Thread-safe.
  */
 final class ClientTls {
   private final Path trustFile;
@@ -25,7 +25,7 @@ final class ClientTls {
     this.trustFile = trustFile;
     this.preferredContext =
         Tls.loadContext(
-            certificateFiles, () -> TlsProvider.configure(newBuilder(), certificateFiles));
+            certificateFiles, () -> TlsProvider.configureClient(newBuilder(), certificateFiles));
   }
 
   SslHandler newHandler(ByteBufAllocator allocator, Address peer) {

@@ -49,9 +49,7 @@ public final class Tls {
         new ClientTls(trustFile, List.of(trustFile, certificateFile)),
         loadContext(
             List.of(certificateFile, keyFile),
-            () ->
-                TlsProvider.configure(
-                    TlsIdentity.newServerBuilder(certificateFile, keyFile), List.of())));
+            () -> TlsIdentity.newServerBuilder(certificateFile, keyFile)));
   }
 
   /** Returns whether connections use TLS. */

@@ -9,10 +9,12 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.Certificate;
+import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,29 +28,43 @@ import org.slf4j.LoggerFactory;
 final class TlsProvider {
   private static final Logger LOG = LoggerFactory.getLogger(TlsProvider.class);
   private static final String PROTOCOL = "TLSv1.3";
-  static final Pattern PEM_CERTIFICATE =
+  private static final Pattern PEM_CERTIFICATE =
       Pattern.compile("-----BEGIN CERTIFICATE-----[^-]*-----END CERTIFICATE-----");
 
   private TlsProvider() {}
 
+  /** Configures the context of a listener whose certificate has {@code key}. */
+  static SslContextBuilder configureServer(SslContextBuilder builder, PublicKey key) {
+    return canBoringSslSign(key)
+        ? selectAvailable(builder)
+        : selectJdk(builder, "the certificate has a key of type " + key.getAlgorithm());
+  }
+
   /**
-   * Configures a context.
+   * Configures the context of outgoing connections.
    *
-   * @param peerCertificateFiles PEM files whose key types the peers may use. BoringSSL cannot
-   *     verify a handshake that is signed with a P-521 key.
+   * @param peerCertificateFiles PEM files whose key types the peers may use. BoringSSL can verify
+   *     only handshakes that it could sign, and none with a P-521 key.
    */
-  static SslContextBuilder configure(SslContextBuilder builder, List<Path> peerCertificateFiles)
+  static SslContextBuilder configureClient(
+      SslContextBuilder builder, List<Path> peerCertificateFiles)
       throws IOException, CertificateException {
-    if (!OpenSsl.isAvailable()) {
-      return selectJdk(builder, "BoringSSL is unavailable: " + OpenSsl.unavailabilityCause());
-    }
     for (Path file : peerCertificateFiles) {
-      if (containsP521Key(file)) {
-        return selectJdk(builder, file + " has a P-521 key");
+      for (X509Certificate certificate : readCertificates(file)) {
+        PublicKey key = certificate.getPublicKey();
+        if (key instanceof ECPublicKey ecKey
+            && ecKey.getParams().getCurve().getField().getFieldSize() == 521) {
+          return selectJdk(builder, file + " has a P-521 key");
+        }
+        // The key of a mere authority signs no handshake.
+        if (!canBoringSslSign(key)
+            && (certificate.getBasicConstraints() < 0
+                || certificate.getSubjectAlternativeNames() != null)) {
+          return selectJdk(builder, file + " has a key of type " + key.getAlgorithm());
+        }
       }
     }
-    // BoringSSL's cipher suites are fixed, and include the one of selectJdk.
-    return builder.protocols(PROTOCOL).sslProvider(SslProvider.OPENSSL);
+    return selectAvailable(builder);
   }
 
   static SslContextBuilder selectJdk(SslContextBuilder builder, String reason) {
@@ -59,18 +75,28 @@ final class TlsProvider {
         .ciphers(List.of("TLS_AES_128_GCM_SHA256"));
   }
 
-  private static boolean containsP521Key(Path file) throws IOException, CertificateException {
+  static List<X509Certificate> readCertificates(Path file)
+      throws IOException, CertificateException {
     CertificateFactory factory = CertificateFactory.getInstance("X.509");
+    List<X509Certificate> certificates = new ArrayList<>();
     Matcher blocks = PEM_CERTIFICATE.matcher(Files.readString(file, ISO_8859_1));
     while (blocks.find()) {
-      Certificate certificate =
-          factory.generateCertificate(
-              new ByteArrayInputStream(blocks.group().getBytes(ISO_8859_1)));
-      if (certificate.getPublicKey() instanceof ECPublicKey key
-          && key.getParams().getCurve().getField().getFieldSize() == 521) {
-        return true;
-      }
+      certificates.add(
+          (X509Certificate)
+              factory.generateCertificate(
+                  new ByteArrayInputStream(blocks.group().getBytes(ISO_8859_1))));
     }
-    return false;
+    return certificates;
+  }
+
+  private static SslContextBuilder selectAvailable(SslContextBuilder builder) {
+    // BoringSSL's cipher suites are fixed, and include the one of selectJdk.
+    return OpenSsl.isAvailable()
+        ? builder.protocols(PROTOCOL).sslProvider(SslProvider.OPENSSL)
+        : selectJdk(builder, "BoringSSL is unavailable: " + OpenSsl.unavailabilityCause());
+  }
+
+  private static boolean canBoringSslSign(PublicKey key) {
+    return key.getAlgorithm().equals("RSA") || key.getAlgorithm().equals("EC");
   }
 }
