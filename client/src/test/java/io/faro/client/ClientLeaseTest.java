@@ -1,5 +1,7 @@
 package io.faro.client;
 
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.proto.ClusterMapResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +124,26 @@ class ClientLeaseTest extends ClientTestBase {
   }
 
   @Test
+  void asksTheServersForTheCoordinatorsIfRenewalsAreRefusedAtOnce() throws IOException {
+    registerApplication();
+    coordinator.close();
+    SimulatedProcess stranger = new SimulatedProcess(scheduler, COORDINATOR.host());
+    KeyRing otherKeyRing = KeyRing.generate(scheduler.getRandom());
+    new RpcServer(stranger, network.attach(stranger), () -> otherKeyRing, new RpcService())
+        .listen(COORDINATOR);
+    Address newAddress = new Address("replacement", 1);
+    startCoordinator(newAddress);
+    ClusterMapResponse response =
+        ClusterMapResponse.newBuilder().addCoordinatorAddresses(newAddress.toString()).build();
+    servers.forEach(server -> server.outdatedMapResponse = response);
+    renewals.clear();
+
+    scheduler.runFor(RENEW_INTERVAL.multipliedBy(5));
+
+    assertThat(renewals).isNotEmpty();
+  }
+
+  @Test
   void registrationFailsWithoutACoordinator() {
     assertThat(awaitFailure(startRegistration(), Duration.ofSeconds(35), FaroException.class))
         .hasMessageContainingAll("cannot register application 'job'", COORDINATOR.toString());
@@ -141,7 +163,11 @@ class ClientLeaseTest extends ClientTestBase {
   }
 
   private void startCoordinator() throws IOException {
-    coordinator = new SimulatedProcess(scheduler, COORDINATOR.host());
+    startCoordinator(COORDINATOR);
+  }
+
+  private void startCoordinator(Address address) throws IOException {
+    coordinator = new SimulatedProcess(scheduler, address.host());
     RpcService service =
         new RpcService()
             .handle(
@@ -170,7 +196,7 @@ class ClientLeaseTest extends ClientTestBase {
                   call.respond(Empty.getDefaultInstance());
                 });
     new RpcServer(coordinator, network.attach(coordinator), () -> keyRing, service)
-        .listen(COORDINATOR);
+        .listen(address);
   }
 
   private RenewLeaseResponse newLease() {

@@ -286,12 +286,13 @@ public final class LeasedApplication implements Application {
                 "Cannot renew the lease of application {}; its shuffles keep running: {}",
                 getApplicationId(),
                 RpcException.from(failure).getMessage());
+            lookUpCoordinators();
             scheduleRenewal(renewInterval);
           }
         });
   }
 
-  /** Asks a server for the coordinators, because a renewal has no answer. */
+  /** Asks a server for the coordinators, because a renewal has no answer or has failed. */
   private void lookUpCoordinators() {
     context.runOnCompletion(
         CoordinatorLookup.fetchAddresses(
