@@ -1,7 +1,5 @@
 package io.faro.client;
 
-import io.faro.transport.auth.KeyRing;
-import io.faro.transport.proto.ClusterMapResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +8,10 @@ import io.faro.core.Durability;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
+import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RegisterApplicationResponse;
@@ -195,8 +195,7 @@ class ClientLeaseTest extends ClientTestBase {
                   endedIds.add(call.getRequest().getApplicationId());
                   call.respond(Empty.getDefaultInstance());
                 });
-    new RpcServer(coordinator, network.attach(coordinator), () -> keyRing, service)
-        .listen(address);
+    new RpcServer(coordinator, network.attach(coordinator), () -> keyRing, service).listen(address);
   }
 
   private RenewLeaseResponse newLease() {

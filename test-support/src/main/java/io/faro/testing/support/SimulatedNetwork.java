@@ -47,6 +47,7 @@ public final class SimulatedNetwork {
   private final Map<Address, Binding> bindings = new HashMap<>();
   private final List<BiPredicate<String, String>> partitions = new ArrayList<>();
   private BiPredicate<String, String> isThrottled = (source, destination) -> false;
+  private final Map<String, Duration> addedLatencies = new HashMap<>();
   private final Set<Stream> openStreams = new LinkedHashSet<>();
   private final Set<Stream> blockedStreams = new LinkedHashSet<>();
 
@@ -74,6 +75,11 @@ public final class SimulatedNetwork {
   /** Limits each stream of the (source, destination) pairs that match to 640 bytes a second. */
   public void setThrottled(BiPredicate<String, String> isThrottled) {
     this.isThrottled = isThrottled;
+  }
+
+  /** Delays all that {@code hostName} sends from now on by a further {@code latency}. */
+  public void addLatency(String hostName, Duration latency) {
+    addedLatencies.merge(hostName, latency, Duration::plus);
   }
 
   /** Resets every connection of {@code hostName}, which loses requests and acknowledgements. */
@@ -173,6 +179,7 @@ public final class SimulatedNetwork {
     private final String peerName;
     private final EventLoop loop;
     private final Queue<Runnable> outbound = new ArrayDeque<>();
+    private final Queue<Runnable> delayed = new ArrayDeque<>();
     private @Nullable Stream peer;
     private @Nullable StreamHandler handler;
     private boolean deliveryScheduled;
@@ -258,9 +265,21 @@ public final class SimulatedNetwork {
     }
 
     void transmit(Runnable arrival) {
-      if (!closed) {
+      if (closed) {
+        return;
+      }
+      Duration latency = addedLatencies.get(host.process.getName());
+      if (latency == null) {
         outbound.add(arrival);
         scheduleDelivery();
+      } else {
+        delayed.add(arrival);
+        scheduler.schedule(
+            latency,
+            () -> {
+              outbound.add(delayed.remove());
+              scheduleDelivery();
+            });
       }
     }
 
