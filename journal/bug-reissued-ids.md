@@ -14,9 +14,18 @@ admit 400 servers in a second, and random ones would repeat in 15% of the cases 
 heartbeats carry the highest id in the sender's map, and a new leader issues none for 3 s, or for up to 10 s while a known server has not reconnected. The first leader of a cluster does not wait.
 A leader that hears no server leaves a gap, as `recover` does. That gap now varies between 1,024 and 5,116, so that two of them rarely end at the same id.
 
-**Still open.** If servers run and none of them knows a lost server id, and `recover` was not run, a new server can get it. A gap in every term would grow each lease without bound. The first owner of the id is then refused with an error, and its blocks are
-out of reach. Waiting without a bound would not close this, because the servers in an old log need not be those that know the id.
-Giving the first owner a new id would, but it has to rewrite the identity of every disk atomically. That was not tried.
+**Still open, and why.** If servers run and none of them knows a lost server id, and `recover` was not run, a new server can get it. Two leaders that start from one log
+and hear the same servers differ only in their clocks and random numbers, and no rule on those excludes a repetition among the million ids that 0.2.0 accepts:
+
+- *Witnesses.* A majority of the servers could confirm each id before it is issued. But the backup may list no server, or the lost entries may have removed all that it lists. The rule would also forbid adding servers while most are down.
+- *The clock.* A leader that can issue one id within a minute of its election must own one id for every minute, used or not. The million then lasts under two years, and 400 ids in ten minutes use it up in 17 days.
+- *Random gaps* only make a repetition unlikely. One in every term that adds a server would grow each lease by 3 KB, because clients of 0.2.0 index an array by id, and would exhaust the ids after about 330 such terms.
+
+Ids of 31 bits could follow the clock, but a coordinator of 0.2.0 would refuse their servers after a rollback, and allocate a gigabyte for each lease.
+
+**So the repetition no longer strands blocks.** The first owner used to be refused forever. If the id's other owner is running, the leader now refuses it as it does a replaced server, so it copies its blocks
+to the members and exits. The same holds for a cloned host. Reads of those blocks fail until then, as they would for any server that an unnoticed rollback has lost.
+`ReissuedServerIdTest` fails without this.
 
 **Tests.** `RolledBackLogTest`, with `serverIdIsNotIssuedAgainIfTheRunningServersNeverHeardOfIt` expected to fail. `ClusterBindingTest` needs equal ids in two clusters, so it now zeroes its leaders' clock and random source.
 

@@ -15,10 +15,15 @@ Servers of 0.2.0 neither set nor report it. I first let a returned server's surp
 weakened the promise, so an application that such a server has reported keeps the old guess, with its escape.
 
 **Later finds** of a tester (a model). A returning server's first report counted shuffles that had been deleted in its absence; it is now left out if it needs a deletion.
-A missing disk that returns after its repair still counts twice, because its bytes were taken for lost and a report does not tell them from new writes.
-No deletion lowers the bytes of a removed or erased server either, so that many later surplus copies count. There was no time to fix these two:
-`diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` are expected to fail.
+Two more had one cause: the bytes that copies may replace only ever grew, so later surplus copies counted in their place. They now fall in three ways:
 
-**Tests.** `RepairQuotaTest` and four cases of `ApplicationsTest`. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
+- A server's written bytes grow by more than clients have pushed, so a disk has returned. That needs a third field: the sizes alone look like new writes.
+- A server deletes copies.
+- A repair has finished and the driver has deleted something. What no copy has replaced by then is forgotten, because its server will never report the deletion.
 
-**Cost.** Two additive fields, and about 30 more bytes in the leader for each pair of application and server.
+The leader does not know which shuffle a copy belongs to, so every doubt lowers the usage, by at most the bytes that were lost. Sizes for each shuffle would be exact, but the leader
+would have to keep one for each pair of shuffle and server.
+
+**Tests.** `RepairQuotaTest` and `ApplicationsTest`, in which `diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` were expected failures. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
+
+**Cost.** Three additive fields, and about 40 more bytes in the leader for each pair of application and server.

@@ -4,7 +4,9 @@
 
 **Cause.** Admission predicted a restart's duration from the previous one. A new leader also admitted a lock before any report of a delayed read could have reached it.
 
-**Fix.** The prediction is removed: no lock is admitted while a read that has already waited is open. A new leader waits for one round of reports if an application has `disk` durability.
+**Fix.** The prediction is removed: no lock is admitted while a read that has already waited is open. A new leader waits for one round of reports after the last server has reconnected.
+At first it counted from its election, and only if an application had registered with `disk` durability. But each shuffle has its own durability, and a recovered application has none
+(`ApplicationIdentityTest.newLeaderWaitsForTheReportsOfALateServerAndOfEveryKindOfApplication`).
 
 **Test.** `UpgradeTest.waveWaitsForAnOpenReadThatCannotWaitOutAnotherRestart`, whose last step used to expect the prediction and is now stricter, and `newLeaderAdmitsNoLockBeforeItCanKnowOfDelayedReads`.
 

@@ -7,7 +7,17 @@
 **Fix.** A report counts only while the servers report stored bytes of its application. The application's own `disk` flag cannot decide, because each shuffle has its own durability.
 
 **What remains.** An application that stores data can still hold back locks and waves. Its reports equal those of a slow reader that has waited for one restart, and that read fails if it
-meets another. A time limit would therefore fail a job in a planned upgrade, which is worse. The waiting reason names the application, and `faro app evict` ends it.
+meets another. A read may stay open for any time, so when a time limit ends, the only holder of its blocks restarts under it. Every design then breaks a promise of the brief:
+
+| Design | Result for a slow reader |
+|---|---|
+| Ignore the reports after a limit | Its job fails in a planned upgrade. |
+| Also give the read a new `read.timeout` | It is delayed by more than 120 s in all, and a client of 0.2.0 still fails. |
+| Hold only the servers that store the application's data | None, but one byte on each server defeats it. |
+
+Only a second copy of the application's `disk` shuffles avoids that. It needs a new kind of repair that follows all later writes and doubles their space, and was not built.
+
+An upgrade that has waited for an hour pauses, so the operator decides. The waiting reason names the application, and `faro app evict` ends it.
 
 **Test.** `ApplicationIdentityTest.waitReportOfAnApplicationWithoutDataDelaysNoLock`. What remains is `waitReportsOfAnApplicationWithDataDoNotDelayLocksForever`, which is expected to fail. `UpgradeTest`'s delayed read now has a stored byte.
 

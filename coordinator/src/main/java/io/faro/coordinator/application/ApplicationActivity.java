@@ -34,8 +34,13 @@ final class ApplicationActivity {
   private long storedBytes;
   private long writtenBytes;
 
-  /** Written bytes that their server has lost, and that repair may have replaced. */
+  /** Written bytes whose server has lost them or is gone, and that repair may have replaced. */
   private long displacedBytes;
+
+  /** The copies that replaced nothing when a repair last finished. */
+  private long surplusBytes;
+
+  private boolean deletionUnsettled;
 
   private long peakStoredBytes;
   private boolean unmarkedCopies;
@@ -119,6 +124,23 @@ final class ApplicationActivity {
 
   void addDisplacedBytes(long byteCount) {
     displacedBytes = Math.max(0, displacedBytes + byteCount);
+  }
+
+  void recordDeletion() {
+    deletionUnsettled = true;
+  }
+
+  /**
+   * Forgets the displaced bytes that no copy has replaced, if a deletion may have included them: no
+   * server would ever report that. Call it only while no repair is pending.
+   */
+  void settleDisplacedBytes() {
+    long copiedBytes = storedBytes - writtenBytes;
+    surplusBytes = Math.min(copiedBytes, Math.max(surplusBytes, copiedBytes - displacedBytes));
+    if (deletionUnsettled) {
+      deletionUnsettled = false;
+      displacedBytes = Math.min(displacedBytes, copiedBytes - surplusBytes);
+    }
   }
 
   void addWaitTimes(WaitTimes added, long nowMillis) {

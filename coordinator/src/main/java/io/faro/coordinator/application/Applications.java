@@ -132,6 +132,9 @@ public final class Applications {
     application.renewLease(leaseClock.getMillis());
     application.setDriverHeardMillis(clock.getMillis());
     deletions.add(application.getId(), request.getDeletionsList());
+    if (request.getDeletionsCount() > 0) {
+      application.recordDeletion();
+    }
   }
 
   /** Returns the part of a lease that concerns the application. */
@@ -228,6 +231,9 @@ public final class Applications {
     state.getServers().stream()
         .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)
         .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
+    if (quota.isRepairFinished()) {
+      runningById.values().forEach(ApplicationActivity::settleDisplacedBytes);
+    }
     summaryLog.logEndedBefore(clock.getMillis() - unreportedActivity.getReportDelayMillis());
     leaseClock.tick();
     long maxExpiredMillis = leaseClock.getConfirmedMillis() - getLeaseMillis();
@@ -284,7 +290,10 @@ public final class Applications {
   public Optional<String> findEndangeredRead() {
     long oldestMillis =
         clock.getMillis() - WAIT_REPORT_MILLIS - unreportedActivity.getReportDelayMillis();
-    if (oldestMillis < 0 && hasDiskDurability()) {
+    // Any application can register a shuffle with disk durability.
+    if (!writer.createsCluster()
+        && !runningById.isEmpty()
+        && oldestMillis < membership.getLastReconnectionMillis()) {
       return Optional.of("the new leader waits for the reports of delayed reads");
     }
     for (ApplicationActivity application : runningById.values()) {

@@ -21,13 +21,24 @@ final class ServerUsage {
    * @param earlierCopiedBytes what repair wrote before the server's restart, or may have copied
    *     away
    * @param deletionHash changes with each deletion that the server applies
+   * @param lostBytes written bytes that have vanished from this server, and may return with a disk
    */
   private record Share(
       ApplicationActivity application,
       long storedBytes,
       long writtenBytes,
       long earlierCopiedBytes,
-      int deletionHash) {}
+      int deletionHash,
+      long lostBytes) {
+    long getCopiedBytes() {
+      return storedBytes - writtenBytes;
+    }
+
+    Share withLostBytes(long byteCount) {
+      return new Share(
+          application, storedBytes, writtenBytes, earlierCopiedBytes, deletionHash, byteCount);
+    }
+  }
 
   private List<Share> shares = List.of();
 
@@ -49,24 +60,20 @@ final class ServerUsage {
     return shares.stream().map(Share::application).collect(Collectors.toSet());
   }
 
-  /** Stops counting what the server stores now. It still counts as written, for its new copies. */
+  /** Stops counting what the server stores now. The copies that replace it count instead. */
   void markReplaced() {
-    if (stopped) {
+    if (!replaced) {
+      withdrawShares();
       stopped = false;
       replaced = true;
-      shares.forEach(share -> share.application.addBytes(0, share.writtenBytes));
-    } else if (!replaced) {
-      replaced = true;
-      shares.forEach(share -> share.application.addBytes(-share.storedBytes, 0));
+      shares.forEach(share -> share.application.addDisplacedBytes(share.writtenBytes));
     }
   }
 
   /** Stops counting until the next inventory, because a stopped server reports no deletions. */
   void markStopped() {
-    if (!stopped && !replaced) {
-      stopped = true;
-      shares.forEach(share -> share.application.addBytes(-share.storedBytes, -share.writtenBytes));
-    }
+    withdrawShares();
+    stopped = !replaced;
   }
 
   /** Leaves out the first report after an absence, which has shuffles that are deleted already. */
@@ -85,10 +92,10 @@ final class ServerUsage {
     boolean wasReplaced = replaced;
     returned = (stopped || replaced) && !reportSkipped;
     reportSkipped = false;
-    markReplaced();
+    withdrawShares();
     Map<Long, Share> previousById = new HashMap<>();
     for (Share share : shares) {
-      share.application.addBytes(0, -share.writtenBytes);
+      share.application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : 0);
       previousById.put(share.application.getId(), share);
     }
     shares = new ArrayList<>(inventory.getApplicationsCount());
@@ -110,20 +117,54 @@ final class ServerUsage {
                 share.storedBytes,
                 0,
                 share.earlierCopiedBytes + share.writtenBytes,
-                share.deletionHash);
+                share.deletionHash,
+                0);
       } else if (incarnation == 0) {
         // A new leader takes the copies for those of absent servers, until one of them returns.
         application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : usage.getCopiedBytes());
-      } else if (previous != null && previous.deletionHash == share.deletionHash) {
-        application.addDisplacedBytes(Math.max(0, previous.writtenBytes - share.writtenBytes));
+      } else if (previous != null) {
+        share =
+            share.withLostBytes(previous.lostBytes + updateDisplacedBytes(previous, share, usage));
       }
       application.addBytes(share.storedBytes, share.writtenBytes);
       shares.add(share);
     }
     // A deleted shuffle stays in the report, so these bytes were lost.
-    previousById.values().forEach(lost -> lost.application.addDisplacedBytes(lost.writtenBytes));
+    for (Share lost : previousById.values()) {
+      if (lost.application.isRunning() && lost.lostBytes + lost.writtenBytes > 0) {
+        lost.application.addDisplacedBytes(lost.writtenBytes);
+        shares.add(new Share(lost.application, 0, 0, 0, 0, lost.lostBytes + lost.writtenBytes));
+      }
+    }
     incarnation = reportingIncarnation;
+    stopped = false;
     replaced = false;
+  }
+
+  private void withdrawShares() {
+    if (!stopped && !replaced) {
+      shares.forEach(share -> share.application.addBytes(-share.storedBytes, -share.writtenBytes));
+    }
+  }
+
+  /**
+   * Applies the losses, returns and deleted copies between two reports. In doubt, it lowers the
+   * usage. Returns the written bytes that the server has lost; negative if they have returned.
+   */
+  private static long updateDisplacedBytes(Share previous, Share share, ApplicationUsage usage) {
+    long addedBytes = share.writtenBytes - previous.writtenBytes;
+    long lostBytes = 0;
+    if (previous.deletionHash != share.deletionHash) {
+      share.application.addDisplacedBytes(
+          Math.min(0, share.getCopiedBytes() - previous.getCopiedBytes()));
+    } else if (addedBytes < 0) {
+      lostBytes = -addedBytes;
+    }
+    if (usage.hasCopiedBytes() && addedBytes > usage.getPushedBytes()) {
+      lostBytes = -Math.min(previous.lostBytes, addedBytes - usage.getPushedBytes());
+    }
+    share.application.addDisplacedBytes(lostBytes);
+    return lostBytes;
   }
 
   private static Share createShare(
@@ -136,10 +177,7 @@ final class ServerUsage {
     if (previous != null) {
       earlierCopiedBytes =
           Math.min(
-              uncopiedBytes,
-              restarted
-                  ? previous.storedBytes - previous.writtenBytes
-                  : previous.earlierCopiedBytes);
+              uncopiedBytes, restarted ? previous.getCopiedBytes() : previous.earlierCopiedBytes);
     }
     int deletionHash =
         usage.getShufflesList().stream()
@@ -152,6 +190,7 @@ final class ServerUsage {
         usage.getStoredBytes(),
         uncopiedBytes - earlierCopiedBytes,
         earlierCopiedBytes,
-        deletionHash);
+        deletionHash,
+        0);
   }
 }

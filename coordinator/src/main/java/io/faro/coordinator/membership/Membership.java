@@ -20,6 +20,7 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.rpc.RpcException;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -317,6 +318,11 @@ public final class Membership {
     return getActivity(server).getSilenceMillis(clock.getMillis());
   }
 
+  /** Returns when a server of an earlier leader last sent this one its first heartbeat. */
+  public long getLastReconnectionMillis() {
+    return lastReconnectionMillis;
+  }
+
   public long getInventoryIntervalMillis() {
     return INVENTORY_MILLIS_PER_SERVER * state.getServers().size();
   }
@@ -398,11 +404,30 @@ public final class Membership {
               .formatted(
                   request.getServerId(), request.getName(), getId(sameName), request.getName()));
     }
+    if (sameId != null
+        && sameName == null
+        && isLive(sameId)
+        && request.getConfirmedMapVersion() != 0) {
+      throw refuseSecondOwner(request, sameId);
+    }
     if (sameId != null && !sameId.equals(sameName)) {
       throw Checks.newPreconditionFailure(
           "the data directories belong to server id %d (%s), not to the server named '%s'"
               .formatted(request.getServerId(), getName(sameId), request.getName()));
     }
+  }
+
+  /**
+   * A rolled back log has issued the id twice, or the directories are a clone. A server that is
+   * refused as removed copies its blocks to the members, for which it needs a newer cluster map.
+   */
+  private RpcException refuseSecondOwner(RegisterServerRequest request, ServerRecord owner) {
+    if (request.getConfirmedMapVersion() >= state.getCluster().getMapVersion()) {
+      skipLostIds(request.getConfirmedMapVersion());
+    }
+    return Checks.newRemovalFailure(
+        "the data directories of '%s' have server id %d, which the running server '%s' has too; after the exit, erase them to add it as a new one"
+            .formatted(request.getName(), request.getServerId(), getName(owner)));
   }
 
   private void checkNotRemoved(int serverId) {

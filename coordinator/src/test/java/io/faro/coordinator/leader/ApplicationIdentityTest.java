@@ -93,6 +93,22 @@ class ApplicationIdentityTest {
   }
 
   @Test
+  void newLeaderWaitsForTheReportsOfALateServerAndOfEveryKindOfApplication() {
+    cluster.registerApplication(newRequest("request").setDiskDurability(false));
+    cluster.servers.get(0).silent = true;
+    cluster.failOver();
+    cluster.runSeconds(8);
+    cluster.servers.get(0).silent = false;
+    cluster.runSeconds(2);
+    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+        .isPresent();
+
+    cluster.runSeconds(8);
+    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+        .isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("a known issue; see journal/bug-wait-report.md")
   void waitReportsOfAnApplicationWithDataDoNotDelayLocksForever() {
     ApplicationUsage.Builder usage =

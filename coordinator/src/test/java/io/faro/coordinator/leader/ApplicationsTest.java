@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
@@ -282,7 +281,6 @@ class ApplicationsTest {
   }
 
   @Test
-  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
   void diskThatReturnsAfterItsRepairDoesNotCountTwice() {
     ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
     reportUsage(server, usage.setStoredBytes(900));
@@ -295,7 +293,6 @@ class ApplicationsTest {
   }
 
   @Test
-  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
   void bytesOfARemovedServerMakeNoLaterCopyCount() {
     FakeServer addedServer = cluster.addServer();
     reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
@@ -309,6 +306,78 @@ class ApplicationsTest {
         cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
 
     assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(900);
+  }
+
+  @Test
+  void writesToAServerThatHasLostADiskCount() {
+    ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
+    reportUsage(server, usage.setStoredBytes(900));
+    reportUsage(server, usage.setStoredBytes(450));
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    reportUsage(server, usage.setStoredBytes(550).setPushedBytes(100));
+
+    assertLease(1_000, 1_000);
+  }
+
+  @Test
+  void onlyDiskOfAnApplicationThatReturnsWithARestartDoesNotCountTwice() {
+    ApplicationUsage.Builder usage = newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0);
+    reportUsage(server, usage);
+    reportUsage(server);
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    server.terminate();
+    reportUsage(server, usage);
+    server.start();
+    cluster.runSeconds(3);
+
+    assertLease(450, 1_000);
+  }
+
+  @Test
+  void replacingCopiesCountUntilTheyAreDeletedAndSurplusOnesNever() {
+    FakeServer holder = cluster.addServer();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    server.crash();
+    cluster.runSeconds(15);
+    reportUsage(holder, newCopies(450));
+    reportUsage(cluster.servers.get(1), newCopies(200));
+    renewLease(applicationId, newDeletion(7, 1));
+    cluster.runSeconds(3);
+    assertLease(450, 1_500);
+
+    renewLease(applicationId, newDeletion(0, 1));
+    reportUsage(
+        holder, newCopies(0).addShuffles(ShuffleUsage.newBuilder().setDeletedBelowAttemptId(1)));
+    assertLease(0, 1_500);
+  }
+
+  @Test
+  void earlierSurplusDoesNotReplaceADeadServersDeletedBlocks() {
+    cluster.addServer();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    reportUsage(cluster.servers.get(1), newCopies(200));
+    server.crash();
+    cluster.runSeconds(15);
+    renewLease(applicationId, newDeletion(0, 1));
+    cluster.runSeconds(3);
+
+    assertLease(0, 1_500);
+  }
+
+  @Test
+  void deletionDuringARepairDoesNotExemptItsLaterCopies() {
+    FakeServer holder = cluster.addServer();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    holder.underReplicatedBytes = 450;
+    server.crash();
+    cluster.runSeconds(15);
+    renewLease(applicationId, newDeletion(7, 1));
+    cluster.runSeconds(3);
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    holder.underReplicatedBytes = 0;
+    cluster.runSeconds(3);
+
+    assertLease(450, 1_500);
   }
 
   @Test
@@ -474,6 +543,10 @@ class ApplicationsTest {
         .setShuffleId(shuffleId)
         .setBelowAttemptId(belowAttemptId)
         .build();
+  }
+
+  private ApplicationUsage.Builder newCopies(long byteCount) {
+    return newUsage(applicationId).setStoredBytes(byteCount).setCopiedBytes(byteCount);
   }
 
   private static ApplicationUsage.Builder newUsage(long id) {

@@ -357,6 +357,8 @@ public final class PushService {
         if (call.getRequest().getRepair() && !ApplicationTable.isFromApplication(call)) {
           applications.addCopiedBytes(
               new ShuffleKey(applicationId, slice.placement().shuffleId()), slice.byteCount());
+        } else {
+          applications.addPushedBytes(applicationId, slice.byteCount());
         }
         PushSlice header = call.getRequest().getSlices(index);
         long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, header);

@@ -19,6 +19,7 @@ import io.faro.transport.rpc.RpcException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -36,6 +37,7 @@ public final class ApplicationTable {
   private final Set<Long> endedIds = new LinkedHashSet<>();
   private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
   private final Map<ShuffleKey, Long> copiedBytesByShuffle = new ConcurrentHashMap<>();
+  private final Map<Long, Long> pushedBytesById = new ConcurrentHashMap<>();
   private volatile Map<Long, String> quotaErrorsById = Map.of();
 
   public ApplicationTable(BlockStore store) {
@@ -87,6 +89,13 @@ public final class ApplicationTable {
     copiedBytesByShuffle.merge(shuffle, byteCount, Long::sum);
   }
 
+  /** Records bytes that a client has written. Any other growth is a disk that has returned. */
+  public void addPushedBytes(long applicationId, long byteCount) {
+    if (pushedBytesById.size() < MAX_ACTIVE_APPLICATIONS) {
+      pushedBytesById.merge(applicationId, byteCount, Long::sum);
+    }
+  }
+
   /** Returns what the store holds, and the activity since the previous inventory. */
   public Inventory takeInventory() {
     Map<Long, ApplicationUsage.Builder> usageById = new TreeMap<>();
@@ -115,6 +124,10 @@ public final class ApplicationTable {
             copiedBytesByShuffle.computeIfPresent(
                 shuffle,
                 (key, byteCount) -> byteCount > deletedBytes ? byteCount - deletedBytes : null));
+    for (long applicationId : pushedBytesById.keySet()) {
+      long pushedBytes = Objects.requireNonNullElse(pushedBytesById.remove(applicationId), 0L);
+      usageById.computeIfPresent(applicationId, (id, usage) -> usage.setPushedBytes(pushedBytes));
+    }
     Inventory.Builder inventory = Inventory.newBuilder().setDeletionCursor(deletions.getCursor());
     usageById.values().forEach(inventory::addApplications);
     return inventory.build();

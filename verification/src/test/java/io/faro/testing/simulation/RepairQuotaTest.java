@@ -25,4 +25,21 @@ class RepairQuotaTest extends SimulationTestBase {
     assertThat(cluster.listBlocks(added, shuffle.handle().getKey(), 1)).isNotEmpty();
     assertThat(application.getClusterStatus().storedBytes()).isPositive().isEqualTo(writtenBytes);
   }
+
+  @Test
+  void writesToAnErasedServerAreNotTakenForItsReturningBlocks() {
+    SimulatedCluster cluster = startCluster(Topology.withoutRacks(2));
+    SimulatedClient driver = new SimulatedClient(cluster, "driver");
+    Application application = driver.registerApplication(cluster);
+    driver.writeShuffle(application, 0, "text");
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+    long shuffleBytes = application.getClusterStatus().storedBytes();
+    cluster.getServers().get(0).erase(Duration.ofSeconds(1));
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    driver.writeShuffle(application, 1, "text");
+    cluster.scheduler.runFor(Duration.ofSeconds(5));
+
+    assertThat(application.getClusterStatus().storedBytes()).isEqualTo(2 * shuffleBytes);
+  }
 }
