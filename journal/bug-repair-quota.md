@@ -24,6 +24,9 @@ Two more had one cause: the bytes that copies may replace only ever grew, so lat
 The leader does not know which shuffle a copy belongs to, so every doubt lowers the usage, by at most the bytes that were lost. Sizes for each shuffle would be exact, but the leader
 would have to keep one for each pair of shuffle and server.
 
+Another tester (a model) found the opposite: deleted copies kept exempting later writes, after a restart or when the shuffle id was written again. What clients have pushed to the running process now always counts
+(`copiesFromBeforeARestartExemptNoLaterWrites`, `ByteOriginsTest`).
+
 **Tests.** `RepairQuotaTest` and `ApplicationsTest`, in which `diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` were expected failures. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
 
 **Cost.** Three additive fields, and about 40 more bytes in the leader for each pair of application and server.

@@ -21,6 +21,7 @@ final class ServerUsage {
    * @param earlierCopiedBytes what repair wrote before the server's restart, or may have copied
    *     away
    * @param deletionHash changes with each deletion that the server applies
+   * @param pushedBytes the part of {@code writtenBytes} that this process has received
    * @param lostBytes written bytes that have vanished from this server, and may return with a disk
    */
   private record Share(
@@ -29,6 +30,7 @@ final class ServerUsage {
       long writtenBytes,
       long earlierCopiedBytes,
       int deletionHash,
+      long pushedBytes,
       long lostBytes) {
     long getCopiedBytes() {
       return storedBytes - writtenBytes;
@@ -36,7 +38,13 @@ final class ServerUsage {
 
     Share withLostBytes(long byteCount) {
       return new Share(
-          application, storedBytes, writtenBytes, earlierCopiedBytes, deletionHash, byteCount);
+          application,
+          storedBytes,
+          writtenBytes,
+          earlierCopiedBytes,
+          deletionHash,
+          pushedBytes,
+          byteCount);
     }
   }
 
@@ -90,6 +98,7 @@ final class ServerUsage {
       Inventory inventory,
       LongFunction<@Nullable ApplicationActivity> findRunning) {
     boolean wasReplaced = replaced;
+    boolean restarted = reportingIncarnation != incarnation;
     returned = (stopped || replaced) && !reportSkipped;
     reportSkipped = false;
     withdrawShares();
@@ -105,7 +114,7 @@ final class ServerUsage {
         continue;
       }
       Share previous = previousById.remove(application.getId());
-      Share share = createShare(application, usage, previous, reportingIncarnation != incarnation);
+      Share share = createShare(application, usage, previous, restarted);
       if (usage.getStoredBytes() > 0 && !usage.hasCopiedBytes()) {
         application.recordUnmarkedCopies();
       }
@@ -118,13 +127,15 @@ final class ServerUsage {
                 0,
                 share.earlierCopiedBytes + share.writtenBytes,
                 share.deletionHash,
+                share.pushedBytes,
                 0);
       } else if (incarnation == 0) {
         // A new leader takes the copies for those of absent servers, until one of them returns.
         application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : usage.getCopiedBytes());
       } else if (previous != null) {
         share =
-            share.withLostBytes(previous.lostBytes + updateDisplacedBytes(previous, share, usage));
+            share.withLostBytes(
+                previous.lostBytes + updateDisplacedBytes(previous, share, usage, restarted));
       }
       application.addBytes(share.storedBytes, share.writtenBytes);
       shares.add(share);
@@ -133,7 +144,7 @@ final class ServerUsage {
     for (Share lost : previousById.values()) {
       if (lost.application.isRunning() && lost.lostBytes + lost.writtenBytes > 0) {
         lost.application.addDisplacedBytes(lost.writtenBytes);
-        shares.add(new Share(lost.application, 0, 0, 0, 0, lost.lostBytes + lost.writtenBytes));
+        shares.add(new Share(lost.application, 0, 0, 0, 0, 0, lost.lostBytes + lost.writtenBytes));
       }
     }
     incarnation = reportingIncarnation;
@@ -151,7 +162,8 @@ final class ServerUsage {
    * Applies the losses, returns and deleted copies between two reports. In doubt, it lowers the
    * usage. Returns the written bytes that the server has lost; negative if they have returned.
    */
-  private static long updateDisplacedBytes(Share previous, Share share, ApplicationUsage usage) {
+  private static long updateDisplacedBytes(
+      Share previous, Share share, ApplicationUsage usage, boolean restarted) {
     long addedBytes = share.writtenBytes - previous.writtenBytes;
     long lostBytes = 0;
     if (previous.deletionHash != share.deletionHash) {
@@ -160,8 +172,10 @@ final class ServerUsage {
     } else if (addedBytes < 0) {
       lostBytes = -addedBytes;
     }
-    if (usage.hasCopiedBytes() && addedBytes > usage.getPushedBytes()) {
-      lostBytes = -Math.min(previous.lostBytes, addedBytes - usage.getPushedBytes());
+    long returnedBytes =
+        addedBytes - Math.max(0, share.pushedBytes - (restarted ? 0 : previous.pushedBytes));
+    if (usage.hasCopiedBytes() && returnedBytes > 0) {
+      lostBytes = -Math.min(previous.lostBytes, returnedBytes);
     }
     share.application.addDisplacedBytes(lostBytes);
     return lostBytes;
@@ -177,7 +191,8 @@ final class ServerUsage {
     if (previous != null) {
       earlierCopiedBytes =
           Math.min(
-              uncopiedBytes, restarted ? previous.getCopiedBytes() : previous.earlierCopiedBytes);
+              uncopiedBytes - usage.getPushedBytes(),
+              restarted ? previous.getCopiedBytes() : previous.earlierCopiedBytes);
     }
     int deletionHash =
         usage.getShufflesList().stream()
@@ -191,6 +206,7 @@ final class ServerUsage {
         uncopiedBytes - earlierCopiedBytes,
         earlierCopiedBytes,
         deletionHash,
+        usage.getPushedBytes(),
         0);
   }
 }

@@ -265,6 +265,23 @@ class ApplicationsTest {
   }
 
   @Test
+  void copiesFromBeforeARestartExemptNoLaterWrites() {
+    reportUsage(server, newCopies(450));
+    server.terminate();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    server.start();
+    cluster.runSeconds(3);
+    reportUsage(
+        server,
+        newCopies(0)
+            .setStoredBytes(900)
+            .setPushedBytes(900)
+            .addShuffles(ShuffleUsage.newBuilder().setDeletedBelowAttemptId(1)));
+
+    assertLease(900, 1_000);
+  }
+
+  @Test
   void returningServerDoesNotCountShufflesThatWereDeletedMeanwhile() {
     reportUsage(
         server,

@@ -358,7 +358,8 @@ public final class PushService {
           applications.addCopiedBytes(
               new ShuffleKey(applicationId, slice.placement().shuffleId()), slice.byteCount());
         } else {
-          applications.addPushedBytes(applicationId, slice.byteCount());
+          applications.addPushedBytes(
+              new ShuffleKey(applicationId, slice.placement().shuffleId()), slice.byteCount());
         }
         PushSlice header = call.getRequest().getSlices(index);
         long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, header);

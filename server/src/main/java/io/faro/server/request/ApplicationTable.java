@@ -2,7 +2,6 @@ package io.faro.server.request;
 
 import io.faro.core.ShuffleKey;
 import io.faro.storage.BlockStore;
-import io.faro.storage.StoredShuffle;
 import io.faro.transport.Display;
 import io.faro.transport.WaitSum;
 import io.faro.transport.auth.Role;
@@ -19,10 +18,8 @@ import io.faro.transport.rpc.RpcException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 
 /** Authorizes requests, reports each application's usage and applies its deletions. Thread-safe. */
 public final class ApplicationTable {
@@ -36,8 +33,7 @@ public final class ApplicationTable {
   private final DeletionTable deletions = new DeletionTable();
   private final Set<Long> endedIds = new LinkedHashSet<>();
   private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
-  private final Map<ShuffleKey, Long> copiedBytesByShuffle = new ConcurrentHashMap<>();
-  private final Map<Long, Long> pushedBytesById = new ConcurrentHashMap<>();
+  private final ByteOrigins origins = new ByteOrigins();
   private volatile Map<Long, String> quotaErrorsById = Map.of();
 
   public ApplicationTable(BlockStore store) {
@@ -86,14 +82,12 @@ public final class ApplicationTable {
    * Records bytes that a repair has stored, which must not put their application over its quota.
    */
   public void addCopiedBytes(ShuffleKey shuffle, long byteCount) {
-    copiedBytesByShuffle.merge(shuffle, byteCount, Long::sum);
+    origins.addBytes(shuffle, new ByteOrigins.Origin(byteCount, 0));
   }
 
   /** Records bytes that a client has written. Any other growth is a disk that has returned. */
-  public void addPushedBytes(long applicationId, long byteCount) {
-    if (pushedBytesById.size() < MAX_ACTIVE_APPLICATIONS) {
-      pushedBytesById.merge(applicationId, byteCount, Long::sum);
-    }
+  public void addPushedBytes(ShuffleKey shuffle, long byteCount) {
+    origins.addBytes(shuffle, new ByteOrigins.Origin(0, byteCount));
   }
 
   /** Returns what the store holds, and the activity since the previous inventory. */
@@ -103,31 +97,21 @@ public final class ApplicationTable {
         .forEach(
             (id, times) ->
                 usageById.put(id, newUsage(id).setActive(true).setWaitTimes(times.toWaitTimes())));
-    // Read before the listing, which so includes them unless they were deleted.
-    Map<ShuffleKey, Long> deletedCopies = new HashMap<>(copiedBytesByShuffle);
-    for (StoredShuffle stored : store.listShuffles()) {
-      long copiedBytes =
-          Math.min(stored.storedBytes(), deletedCopies.getOrDefault(stored.shuffle(), 0L));
-      deletedCopies.computeIfPresent(stored.shuffle(), (key, byteCount) -> byteCount - copiedBytes);
-      ApplicationUsage.Builder usage =
-          usageById.computeIfAbsent(stored.shuffle().applicationId(), ApplicationTable::newUsage);
-      usage
-          .setStoredBytes(usage.getStoredBytes() + stored.storedBytes())
-          .setCopiedBytes(usage.getCopiedBytes() + copiedBytes)
-          .addShuffles(
-              ShuffleUsage.newBuilder()
-                  .setShuffleId(stored.shuffle().shuffleId())
-                  .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
-    }
-    deletedCopies.forEach(
-        (shuffle, deletedBytes) ->
-            copiedBytesByShuffle.computeIfPresent(
-                shuffle,
-                (key, byteCount) -> byteCount > deletedBytes ? byteCount - deletedBytes : null));
-    for (long applicationId : pushedBytesById.keySet()) {
-      long pushedBytes = Objects.requireNonNullElse(pushedBytesById.remove(applicationId), 0L);
-      usageById.computeIfPresent(applicationId, (id, usage) -> usage.setPushedBytes(pushedBytes));
-    }
+    origins.listShuffles(
+        store::listShuffles,
+        (stored, origin) -> {
+          ApplicationUsage.Builder usage =
+              usageById.computeIfAbsent(
+                  stored.shuffle().applicationId(), ApplicationTable::newUsage);
+          usage
+              .setStoredBytes(usage.getStoredBytes() + stored.storedBytes())
+              .setCopiedBytes(usage.getCopiedBytes() + origin.copiedBytes())
+              .setPushedBytes(usage.getPushedBytes() + origin.pushedBytes())
+              .addShuffles(
+                  ShuffleUsage.newBuilder()
+                      .setShuffleId(stored.shuffle().shuffleId())
+                      .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
+        });
     Inventory.Builder inventory = Inventory.newBuilder().setDeletionCursor(deletions.getCursor());
     usageById.values().forEach(inventory::addApplications);
     return inventory.build();

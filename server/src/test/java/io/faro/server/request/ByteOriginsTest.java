@@ -1,0 +1,34 @@
+package io.faro.server.request;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.ShuffleKey;
+import io.faro.server.request.ByteOrigins.Origin;
+import io.faro.storage.StoredShuffle;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ByteOriginsTest {
+  private static final ShuffleKey SHUFFLE = new ShuffleKey(1, 0);
+
+  private final ByteOrigins origins = new ByteOrigins();
+
+  @Test
+  void shuffleThatIsDeletedAndWrittenAgainBetweenListingsHasNoCopies() {
+    origins.addBytes(SHUFFLE, new Origin(40, 0));
+    origins.addBytes(SHUFFLE, new Origin(0, 50));
+    assertThat(listOrigins(100)).containsExactly(new Origin(40, 50));
+
+    origins.addBytes(SHUFFLE, new Origin(0, 70));
+    assertThat(listOrigins(70)).containsExactly(new Origin(0, 70));
+  }
+
+  private List<Origin> listOrigins(long storedBytes) {
+    List<Origin> listed = new ArrayList<>();
+    origins.listShuffles(
+        () -> List.of(new StoredShuffle(SHUFFLE, storedBytes, 0)),
+        (stored, origin) -> listed.add(origin));
+    return listed;
+  }
+}
