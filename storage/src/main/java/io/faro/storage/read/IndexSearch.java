@@ -19,6 +19,10 @@ import io.faro.storage.memory.RunMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** One search in one run's block index. It blocks if the run is on disk. Not thread-safe. */
 public final class IndexSearch {
@@ -118,6 +122,44 @@ public final class IndexSearch {
         return;
       }
       copyCount += order == 0 ? 1 : 0;
+    }
+  }
+
+  /** Returns one of {@code requestIndexes} for each block id, in the order of an index. */
+  static int[] sortDistinct(BlockIndex requests, IntStream requestIndexes) {
+    NavigableSet<Integer> sorted =
+        new TreeSet<>(
+            Comparator.comparingInt(requests::getPartition)
+                .thenComparingLong(requests::getAttemptId)
+                .thenComparingInt(requests::getSequence));
+    requestIndexes.forEach(sorted::add);
+    return sorted.stream().mapToInt(Integer::intValue).toArray();
+  }
+
+  /**
+   * As {@link #find}, for a result of {@link #sortDistinct}. It skips the requests between two
+   * entries, so a small run costs little however many requests there are.
+   */
+  void findAll(BlockIndex requests, int[] sortedIndexes, Selection selection) throws IOException {
+    int position = 0;
+    while (position < sortedIndexes.length) {
+      find(requests, sortedIndexes[position++], selection);
+      if (!positioned) {
+        return;
+      }
+      for (int end = sortedIndexes.length; position < end; ) {
+        int middle = (position + end) >>> 1;
+        int request = sortedIndexes[middle];
+        if (decoder.compareKey(
+                requests.getPartition(request),
+                requests.getAttemptId(request),
+                requests.getSequence(request))
+            > 0) {
+          position = middle + 1;
+        } else {
+          end = middle;
+        }
+      }
     }
   }
 

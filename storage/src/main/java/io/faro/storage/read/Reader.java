@@ -18,11 +18,14 @@ import io.faro.storage.context.StoreContext;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.RunSummary;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +46,11 @@ public final class Reader {
   private final DiskSet disks;
   private final RunPartCache cache;
   private final BlockLoader loader;
+
+  /** Adds the requested blocks that are in {@code run} to {@code selection}. */
+  private interface Finder {
+    void findBlocks(IndexSearch index, Run run, Selection selection) throws IOException;
+  }
 
   /** Pinned runs, with the deletion watermark and the completeness of the catalog at that time. */
   private record Snapshot(List<PinnedRun> runs, long minAttemptId, boolean mayLackRuns) {}
@@ -113,8 +121,18 @@ public final class Reader {
     Map<Long, int[]> requestsByRun = groupByRun(requests);
     Snapshot hinted = pinRuns(read, key, shuffle -> findRuns(shuffle, requestsByRun));
     boolean[] answered = new boolean[requests.size()];
-    return findBlocks(
-            read, hinted, requests, run -> requireNonNull(requestsByRun.get(run.getId())), answered)
+    Finder finder =
+        (index, run, selection) -> {
+          RunSummary summary = run.getSummary();
+          long minAttemptId = Math.max(hinted.minAttemptId, summary.minAttemptId());
+          for (int request : requireNonNull(requestsByRun.get(run.getId()))) {
+            long attemptId = requests.getAttemptId(request);
+            if (attemptId >= minAttemptId && attemptId <= summary.maxAttemptId()) {
+              index.find(requests, request, selection);
+            }
+          }
+        };
+    return findBlocks(read, hinted, finder, answered)
         .thenCompose(found -> findRemaining(read, key, requests, answered, found))
         .thenCompose(selections -> read.load(selections, verifyMemory))
         .whenComplete((result, failure) -> read.unpin());
@@ -244,18 +262,28 @@ public final class Reader {
     if (missing.length == 0) {
       return CompletableFuture.completedFuture(found);
     }
-    int minPartition = Arrays.stream(missing).map(requests::getPartition).min().orElseThrow();
-    int maxPartition = Arrays.stream(missing).map(requests::getPartition).max().orElseThrow();
+    IntSummaryStatistics partitions =
+        Arrays.stream(missing).map(requests::getPartition).summaryStatistics();
+    LongSummaryStatistics attemptIds =
+        Arrays.stream(missing).mapToLong(requests::getAttemptId).summaryStatistics();
     Snapshot candidates =
         pinRuns(
             read,
             key,
             shuffle ->
                 shuffle.listRuns().stream()
-                    .filter(run -> run.getSummary().minPartition() <= maxPartition)
-                    .filter(run -> run.getSummary().maxPartition() >= minPartition)
+                    .filter(run -> run.getSummary().minPartition() <= partitions.getMax())
+                    .filter(run -> run.getSummary().maxPartition() >= partitions.getMin())
+                    .filter(run -> run.getSummary().minAttemptId() <= attemptIds.getMax())
+                    .filter(run -> run.getSummary().maxAttemptId() >= attemptIds.getMin())
                     .toList());
-    return findBlocks(read, candidates, requests, run -> missing, answered)
+    int[] sorted =
+        IndexSearch.sortDistinct(
+            requests,
+            Arrays.stream(missing)
+                .filter(request -> requests.getAttemptId(request) >= candidates.minAttemptId));
+    Finder finder = (index, run, selection) -> index.findAll(requests, sorted, selection);
+    return findBlocks(read, candidates, finder, answered)
         .thenApply(
             selections -> {
               List<Selection> all = new ArrayList<>(found);
@@ -265,24 +293,13 @@ public final class Reader {
   }
 
   private static CompletableFuture<List<Selection>> findBlocks(
-      ReadOperation read,
-      Snapshot snapshot,
-      BlockIndex requests,
-      Function<Run, int[]> requestsOfRun,
-      boolean[] answered) {
+      ReadOperation read, Snapshot snapshot, Finder finder, boolean[] answered) {
     return read.search(
             snapshot.runs,
             Integer.MAX_VALUE,
             (index, pin, limit) -> {
               Selection selection = new Selection(pin);
-              RunSummary summary = pin.run().getSummary();
-              long minAttemptId = Math.max(snapshot.minAttemptId, summary.minAttemptId());
-              for (int request : requestsOfRun.apply(pin.run())) {
-                long attemptId = requests.getAttemptId(request);
-                if (attemptId >= minAttemptId && attemptId <= summary.maxAttemptId()) {
-                  index.find(requests, request, selection);
-                }
-              }
+              finder.findBlocks(index, pin.run(), selection);
               return selection;
             })
         .thenApply(
