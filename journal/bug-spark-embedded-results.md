@@ -11,7 +11,6 @@
 
 **Tests.** `EmbeddedResultIT`, `PySparkIT` and `BuiltInParityIT.shufflesRecordsThatReferenceAShuffledRdd`.
 
-**Still wrong.** Adaptive execution removes a limit that the finished stage's row count satisfies, and recomputed maps can exceed it; the test is marked as expected to fail. Failing whenever a
-row count grows would also fail most aggregations by a random key, so a fix must look for a limit in the plan. By reading, PySpark's `zipWithIndex` is missed if its JVM RDD is first created after the change.
+This left [removed limits](bug-spark-adaptive-row-counts.md) wrong, and [one rule](bug-spark-embedded-content-rule.md) has since replaced its guess of which RDDs contain a result.
 
 **Cost.** After a change, unrelated Datasets over the same cache can fail until they are created again.

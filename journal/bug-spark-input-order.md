@@ -11,7 +11,7 @@ the lost one. A range of partitions is read in stored order, whatever the size o
 A second tester (a model) then showed that the fallback's new digest failed such a query after the loss of one executor, because Spark's reader delivers blocks as they arrive.
 `FallbackReader` now opens one of Spark's readers for each map (`FallbackOrderIT`), so small blocks of one executor no longer share a request. Not measured.
 
-Sums still differ if an aggregation spills at other points, or if Spark's reader must aggregate or sort a fallback or has over 2,000 maps. The job then fails safely.
+That left aggregations, sorts and reads of over 2,000 maps in arrival order; see [the next fix](bug-spark-false-changes.md).
 
 **Tests.** `LineageRollbackIT.acceptsRecomputedFloatingPointSums`, `BuiltInParityIT.readOrderDoesNotDependOnTheSizeOfBatches` and `AttemptOrderTest`.
 

@@ -15,7 +15,7 @@ that are unregistered while the scheduler sums their sizes: `getStatistics` skip
 **What failed.** A discarded shuffle first counted as changed again when it had been recomputed, which failed the recommended rerun. A late map of an
 old version cannot be rejected, because Spark registers it after the accumulators, so it is unregistered before the next attempt.
 
-**Tests.** `LineageRollbackIT`. The tester's case `spark-rollback-consumed-early` now deadlocks by itself: it keeps the maps blocked until a second job has
+**Tests.** `LineageRollbackIT`, `ConcurrentRollbackIT`, and `LineageTraversalIT`, which counts the visits of one RDD. The tester's case `spark-rollback-consumed-early` now deadlocks by itself: it keeps the maps blocked until a second job has
 counted a stale cache, which is now dropped and needs those maps. With that count in its own thread, and 3 s before the maps are released, the case gives the right answer.
 
 **Cost.** A complete cache of a changed shuffle is dropped, so caching no longer fixes a random column across a loss. Discarding a stage's input takes one more

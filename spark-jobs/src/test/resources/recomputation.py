@@ -10,6 +10,7 @@ from typing import Iterable, Iterator, TypeVar
 
 from py4j.protocol import Py4JJavaError
 from pyspark import RDD, SparkContext
+from pyspark.traceback_utils import SCCallSiteSync
 
 T = TypeVar("T")
 ID_COUNT = 20_000
@@ -67,18 +68,48 @@ def check_job_with_lists_and_sums(context: SparkContext, gate_directory: str) ->
     assert sorted(id for _, total in rows for id in total[0]) == list(range(ID_COUNT))
 
 
+def create_random_ids(context: SparkContext) -> "RDD[tuple[float, int]]":
+    return context.range(ID_COUNT, numSlices=2).map(lambda id: (random.SystemRandom().random(), id)).partitionBy(3)
+
+
+def lose_last_shuffle(context: SparkContext) -> None:
+    spark_context = context._jsc.sc()
+    spark_context.env().mapOutputTracker().unregisterAllMapAndMergeOutput(spark_context.newShuffleId() - 1)
+
+
 def check_take(context: SparkContext) -> None:
     """The shuffle is lost between the first and the second job of one take."""
-    ids = context.range(ID_COUNT, numSlices=2).map(lambda id: (random.SystemRandom().random(), id)).partitionBy(3)
-    spark_context = context._jsc.sc()
+    ids = create_random_ids(context)
     context.runJob(ids, list, [0])
-    spark_context.env().mapOutputTracker().unregisterAllMapAndMergeOutput(spark_context.newShuffleId() - 1)
+    lose_last_shuffle(context)
     try:
         context.runJob(ids, list, [1, 2])
         raise AssertionError("the second job has read other records without an error")
     except Py4JJavaError as error:
         assert "is nondeterministic" in str(error), error
     assert sorted(id for _, id in ids.take(ID_COUNT + 1)) == list(range(ID_COUNT))
+
+
+def check_zip_with_index(context: SparkContext) -> None:
+    """Another job recomputes the shuffle before the first job on the indexed RDD."""
+    ids = create_random_ids(context)
+    indexed = ids.zipWithIndex()
+    lose_last_shuffle(context)
+    try:
+        ids.count()
+    except Py4JJavaError as error:
+        assert "is nondeterministic" in str(error), error
+    try:
+        distinct_count = len(set(indexed.values().collect()))
+        raise AssertionError(f"the job returned {distinct_count} of {ID_COUNT} indexes without an error")
+    except Py4JJavaError as error:
+        assert "is nondeterministic" in str(error), error
+
+    # Nothing has read the lost records of this shuffle.
+    ids = create_random_ids(context)
+    ids.count()
+    lose_last_shuffle(context)
+    assert sorted(ids.zipWithIndex().values().collect()) == list(range(ID_COUNT))
 
 
 def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> None:
@@ -104,3 +135,7 @@ if __name__ == "__main__":
         check_nondeterministic_job(spark_context, sys.argv[2])
         check_job_with_lists_and_sums(spark_context, sys.argv[3])
         check_take(spark_context)
+        check_zip_with_index(spark_context)
+        # PySpark sets no call site while any other thread is in an action.
+        with SCCallSiteSync(spark_context):
+            check_zip_with_index(spark_context)

@@ -6,6 +6,8 @@ import static io.faro.jobs.Datasets.shuffle;
 import static io.faro.jobs.Fallbacks.getFallbackCount;
 import static io.faro.jobs.RandomData.ID_COUNT;
 import static io.faro.jobs.RandomData.assertAllIds;
+import static io.faro.jobs.RandomData.assertGroupSizes;
+import static io.faro.jobs.RandomData.joinGroupSizes;
 import static io.faro.jobs.RandomData.partitionRandomly;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -77,6 +79,46 @@ class CoordinatorOutageIT {
       coordinatorGate.open();
       serverGate.awaitArrivals(1, job);
       cluster.getServers().forEach(Nodes::killAndHold);
+      serverGate.open();
+      job.join();
+    }
+  }
+
+  /** The outage outlasts the lease, and a server crashes during it. */
+  @Test
+  void nondeterministicJobsRunWithoutCoordinatorsAndFallback() throws Exception {
+    Gate gate = new Gate(environment.createDirectory());
+    Gate serverGate = new Gate(environment.createDirectory());
+    try (LocalCluster cluster =
+        LocalCluster.start(
+            LocalClusterSpec.builder(environment.createDirectory())
+                .serverCount(3)
+                .coordinatorOption("lease-timeout", "8s")
+                .build())) {
+      Map<String, String> settings = Fallbacks.createSettings(cluster);
+      settings.put("spark.faro.fallback", "false");
+      CompletableFuture<?> job =
+          spark.submitApplication(
+              settings,
+              (session, context) -> {
+                TaskLog log = TaskLog.attach(context);
+                Iterator<Integer> iterator =
+                    partitionRandomly(createIntegers(context, ID_COUNT, 2)).toLocalIterator();
+                List<Integer> ids = new ArrayList<>(List.of(iterator.next()));
+                gate.pass();
+                Thread.sleep(OUTAGE_MILLIS);
+                assertComplete(shuffle(createIntegers(context, ID_COUNT, 2), 4), ID_COUNT);
+                serverGate.pass();
+                iterator.forEachRemaining(ids::add);
+                assertAllIds(ids);
+                assertGroupSizes(joinGroupSizes(session, ID_COUNT).collectAsList());
+                assertThat(log.getFailures()).isEmpty();
+              });
+      gate.awaitArrivals(1, job);
+      cluster.getCoordinators().forEach(Nodes::killAndHold);
+      gate.open();
+      serverGate.awaitArrivals(1, job);
+      Nodes.killAndHold(cluster.getServers().get(0));
       serverGate.open();
       job.join();
     }

@@ -20,14 +20,12 @@ import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
-import org.apache.spark.api.java.function.FilterFunction;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /**
@@ -77,7 +75,8 @@ class EmbeddedResultIT {
           JavaRDD<Row> rows = base.join(broadcastSizes(base), "group").javaRDD();
           loseFirstShuffle(context);
           assertThatThrownBy(rows::collect).hasMessageMatching(NONDETERMINISM_ERROR);
-          assertGroupSizes(base.join(broadcastSizes(base), "group").collectAsList());
+          Dataset<Row> newBase = createRandomGroups(session, context);
+          assertGroupSizes(newBase.join(broadcastSizes(newBase), "group").collectAsList());
         });
   }
 
@@ -107,6 +106,7 @@ class EmbeddedResultIT {
           for (int run = 0; run < 2; run++) {
             assertThatThrownBy(query::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
           }
+          createRandomGroups(session, context).createOrReplaceTempView("base");
           List<Row> rows = session.sql(text).collectAsList();
           assertThat(rows.get(0).getLong(1))
               .isEqualTo(rows.stream().mapToLong(row -> row.getLong(0)).sum());
@@ -120,9 +120,74 @@ class EmbeddedResultIT {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
           loseFirstShuffle(context);
-          ids.count();
+          assertThatThrownBy(ids::count).hasMessageMatching(NONDETERMINISM_ERROR);
           assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
-          assertThat(ids.zipWithIndex().values().distinct().count()).isEqualTo(ID_COUNT);
+          JavaRDD<Integer> newIds = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          assertThat(newIds.zipWithIndex().values().distinct().count()).isEqualTo(ID_COUNT);
+        });
+  }
+
+  @Test
+  void failsIndexesThatWereCountedUnderAnotherCallSite() {
+    spark.runApplication(
+        (session, context) -> {
+          context.setCallSite("example");
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
+          loseFirstShuffle(context);
+          assertThatThrownBy(ids::count).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @Test
+  void failsNewRddsOfAPlanWithABroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          Dataset<Row> query = base.join(broadcastSizes(base), "group");
+          query.collectAsList();
+          loseFirstShuffle(context);
+          for (int run = 0; run < 2; run++) {
+            assertThatThrownBy(() -> query.toLocalIterator().next())
+                .hasMessageMatching(NONDETERMINISM_ERROR);
+          }
+        });
+  }
+
+  @Test
+  void failsQueriesThatReachACheckpointThroughOtherResults() throws IOException {
+    String checkpointDirectory = environment.createDirectory().toString();
+    spark.runApplication(
+        (session, context) -> {
+          context.setCheckpointDir(checkpointDirectory);
+          Dataset<Row> base = createRandomGroups(session, context);
+          Dataset<Row> sizes = base.groupBy("group").count().checkpoint();
+          Dataset<Row> copy = sizes.where("count > 0").localCheckpoint();
+          List<Row> rows = sizes.collectAsList();
+          loseFirstShuffle(context);
+          for (Dataset<Row> other : List.of(functions.broadcast(sizes), copy.hint("merge"))) {
+            assertThatThrownBy(base.join(other, "group")::collectAsList)
+                .hasMessageMatching(NONDETERMINISM_ERROR);
+          }
+          assertThat(sizes.collectAsList()).isEqualTo(rows);
+          assertThat(copy.collectAsList()).isEqualTo(rows);
+        });
+  }
+
+  @Test
+  void acceptsResultsThatAreFirstEmbeddedAfterTheLoss() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          base.first();
+          base.javaRDD().first();
+          base.sort("group").write().format("noop").mode("overwrite").save();
+          base.where("`group` >= 0").cache().count();
+          loseFirstShuffle(context);
+          Dataset<Row> sizes = base.groupBy("group").count().toDF("group", "size");
+          assertGroupSizes(base.join(sizes.localCheckpoint(), "group").collectAsList());
+          assertGroupSizes(base.join(broadcastSizes(base), "group").collectAsList());
         });
   }
 
@@ -153,30 +218,6 @@ class EmbeddedResultIT {
 
           assertAllIds(cached.collect());
           assertThatThrownBy(blocked::get).hasStackTraceContaining("is nondeterministic");
-        });
-  }
-
-  @Test
-  @ExpectedToFail("adaptive execution has removed the limit, because of the old row count")
-  void keepsLimitOrFailsWhenRecomputedMapsWriteMoreRows() throws IOException {
-    Gate marker = new Gate(environment.createDirectory());
-    spark.runApplication(
-        (session, context) -> {
-          Dataset<Long> rows =
-              session
-                  .range(0, 20, 1, 2)
-                  .filter((FilterFunction<Long>) id -> id < 5 || marker.isOpen())
-                  .repartition(2, functions.col("id"))
-                  .limit(10)
-                  .sortWithinPartitions("id");
-          rows.collectAsList();
-          marker.open();
-          loseFirstShuffle(context);
-          try {
-            assertThat(rows.collectAsList()).hasSize(10);
-          } catch (Exception e) {
-            assertThat(e).hasMessageMatching(NONDETERMINISM_ERROR);
-          }
         });
   }
 

@@ -6,13 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
+import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /** A recomputed task computes the same sums only if it reads its input in the same order. */
@@ -40,7 +44,6 @@ class FallbackOrderIT {
   }
 
   @Test
-  @ExpectedToFail("Spark's reader aggregates blocks as they arrive")
   void aggregatesInTheOrderOfTheMaps() throws Exception {
     runWithoutCluster(
         (session, context) -> {
@@ -54,6 +57,50 @@ class FallbackOrderIT {
           List<Integer> expected = createIntegers(context, MAP_COUNT, 1).collect();
           groups.forEach(group -> assertThat(group).containsExactlyElementsOf(expected));
         });
+  }
+
+  @Test
+  void readsManyMapsInTheirOrder() throws Exception {
+    runWithoutCluster(
+        (session, context) -> {
+          int mapCount = 2001;
+          JavaRDD<Integer> ids = createIntegers(context, 3 * mapCount, mapCount);
+          assertThat(Datasets.shuffle(ids, 3).keys().glom().collect())
+              .allSatisfy(keys -> assertThat(keys).hasSize(mapCount).isSorted());
+        });
+  }
+
+  @Test
+  void readsBlocksThatExceedTheReorderBuffer() throws Exception {
+    runWithoutCluster(
+        (session, context) -> {
+          // One fetch has all blocks, because they are small when compressed.
+          List<Integer> ids =
+              createPairs(context)
+                  .mapValues(id -> new Tuple2<>(id, new byte[6 << 20]))
+                  .partitionBy(new HashPartitioner(1))
+                  .map(pair -> pair._2()._1())
+                  .collect();
+          assertThat(ids).hasSize(MAP_COUNT).isSorted();
+        });
+  }
+
+  @Test
+  void readsRangeOfPartitionsInTheSameOrderAsFromFaro() throws Exception {
+    File file = environment.createDirectory().resolve("rows").toFile();
+    spark.runApplication(
+        (session, context) -> Files.writeString(file.toPath(), readCoalescedIds(session)));
+    runWithoutCluster(
+        (session, context) -> {
+          assertThat(readCoalescedIds(session)).isEqualTo(Files.readString(file.toPath()));
+          assertThat(getFallbackCount(context)).isPositive();
+        });
+  }
+
+  private static String readCoalescedIds(SparkSession session) {
+    JavaRDD<Long> ids = session.range(0, 200, 1, 4).repartition(functions.col("id")).javaRDD();
+    assertThat(ids.getNumPartitions()).isOne();
+    return ids.collect().toString();
   }
 
   private void runWithoutCluster(RemoteSpark.Application application) throws Exception {

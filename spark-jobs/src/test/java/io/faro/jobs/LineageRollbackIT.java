@@ -15,11 +15,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.TaskContext;
@@ -244,17 +247,45 @@ class LineageRollbackIT {
 
   @Test
   void acceptsHashTablesInAnotherOrder() {
-    recomputeHashTablesInAnotherOrder(RemoteSpark.JAVA);
+    recomputeHashTablesInAnotherOrder(RemoteSpark.JAVA, List.of(1, 64));
   }
 
   @Test
-  @ExpectedToFail("Kryo's bytes do not show where the entries of a table begin")
+  void acceptsHashTablesWithEnumKeysInAnotherOrderWithKryo() {
+    recomputeHashTablesInAnotherOrder(RemoteSpark.KRYO, List.of(ChronoField.values()));
+  }
+
+  @Test
+  @ExpectedToFail("only enum keys are sorted, and Kryo's bytes do not show where entries begin")
   void acceptsHashTablesInAnotherOrderWithKryo() {
-    recomputeHashTablesInAnotherOrder(RemoteSpark.KRYO);
+    recomputeHashTablesInAnotherOrder(RemoteSpark.KRYO, List.of(1, 64));
+  }
+
+  @Test
+  @ExpectedToFail("the recomputed sums are other numbers")
+  void acceptsFloatingPointSumsThatSpilledAtOtherPoints() {
+    Gate gate = this.gate;
+    spark.runApplication(
+        Map.of("spark.shuffle.spill.initialMemoryThreshold", "1"),
+        (session, context) -> {
+          Iterator<Integer> iterator =
+              createIntegers(context, ID_COUNT, 1)
+                  .mapToPair(
+                      id -> {
+                        if (id == 0 && gate.isOpen()) {
+                          TaskMemory.holdAvailableBytes(TaskContext.get());
+                        }
+                        return new Tuple2<>(id % 7, 1.0 / (id + 1));
+                      })
+                  .reduceByKey(Double::sum, 4)
+                  .keys()
+                  .toLocalIterator();
+          assertThat(readAcrossRecomputation(context, iterator, gate)).hasSize(7);
+        });
   }
 
   /** The capacity changes the order of the keys, as another JVM does for enum keys. */
-  private void recomputeHashTablesInAnotherOrder(String serializer) {
+  private void recomputeHashTablesInAnotherOrder(String serializer, List<?> keys) {
     Gate gate = this.gate;
     spark.runApplication(
         Map.of("spark.serializer", serializer),
@@ -263,19 +294,30 @@ class LineageRollbackIT {
               createIntegers(context, ID_COUNT, 2)
                   .mapToPair(
                       id -> {
-                        Map<Integer, Integer> table = new HashMap<>(gate.isOpen() ? 128 : 4);
-                        table.putAll(Map.of(1, id, 64, id));
-                        return new Tuple2<>(id, table);
+                        int capacity = gate.isOpen() ? 1024 : 4;
+                        Map<Object, Integer> table = new HashMap<>(capacity);
+                        Set<Object> keySet = new HashSet<>(capacity);
+                        keys.forEach(key -> table.put(key, id));
+                        keySet.addAll(keys);
+                        return new Tuple2<>(id, new Tuple2<>(table, keySet));
                       })
                   .partitionBy(new HashPartitioner(4))
-                  .keys()
+                  .filter(record -> record._2()._1().keySet().equals(Set.copyOf(keys)))
+                  .filter(record -> record._2()._2().equals(Set.copyOf(keys)))
+                  .map(record -> record._2()._1().get(keys.get(0)))
                   .toLocalIterator();
-          List<Integer> ids = new ArrayList<>(List.of(iterator.next()));
-          gate.open();
-          context.sc().shuffleDriverComponents().removeShuffle(0, true);
-          iterator.forEachRemaining(ids::add);
-          assertAllIds(ids);
+          assertAllIds(readAcrossRecomputation(context, iterator, gate));
         });
+  }
+
+  /** Opens {@code gate} and deletes the first shuffle after the first element. */
+  private static List<Integer> readAcrossRecomputation(
+      JavaSparkContext context, Iterator<Integer> iterator, Gate gate) throws IOException {
+    List<Integer> elements = new ArrayList<>(List.of(iterator.next()));
+    gate.open();
+    context.sc().shuffleDriverComponents().removeShuffle(0, true);
+    iterator.forEachRemaining(elements::add);
+    return elements;
   }
 
   private void eraseServersDuring(int arrivalCount, RemoteSpark.Application application)

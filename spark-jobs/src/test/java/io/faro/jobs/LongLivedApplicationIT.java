@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -35,7 +36,11 @@ import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.api.java.function.MapFunction;
 import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.awaitility.Awaitility;
@@ -102,6 +107,63 @@ class LongLivedApplicationIT {
               assertThat(getFallbackCount(context)).isEqualTo(fallbackCount);
             })
         .join();
+  }
+
+  /** Only without the digest does adaptive execution remove a join with an empty side. */
+  @Test
+  void deletesShufflesOfRemovedJoinsOnceTheyAreUnreachable() {
+    Map<String, String> settings = Fallbacks.createSettings(cluster);
+    settings.put("spark.faro.digest", "false");
+    settings.put("spark.sql.adaptive.optimizer.excludedRules", "");
+    settings.put("spark.sql.autoBroadcastJoinThreshold", "-1");
+    spark.runApplication(
+        settings,
+        (session, context) -> {
+          waitUntilShuffleFallsBack(context, false);
+          long fallbackCount = getFallbackCount(context);
+          int firstShuffleId = context.sc().newShuffleId() + 1;
+          for (int index = 0; index < 12; index++) {
+            runRemovedJoin(session, context);
+            context.sc().listenerBus().waitUntilEmpty();
+          }
+          MapOutputTrackerMaster tracker =
+              (MapOutputTrackerMaster) context.env().mapOutputTracker();
+          assertThat(IntStream.range(firstShuffleId, firstShuffleId + 12))
+              .noneMatch(tracker::containsShuffle);
+          assertThat(getFallbackCount(context)).isEqualTo(fallbackCount);
+        });
+  }
+
+  /** The empty side finishes last, so the other has been written, and is never read. */
+  private static void runRemovedJoin(SparkSession session, JavaSparkContext context) {
+    int firstShuffleId = context.sc().newShuffleId() + 1;
+    Dataset<Long> keys =
+        session
+            .range(0, 1, 1, 1)
+            .map(
+                (MapFunction<Long, Long>)
+                    id -> {
+                      Fallbacks.waitUntil(
+                          () -> isComplete(firstShuffleId) || isComplete(firstShuffleId + 1));
+                      return id;
+                    },
+                Encoders.LONG())
+            .filter((FilterFunction<Long>) id -> false);
+    Dataset<Row> join =
+        session
+            .range(0, ROW_COUNT, 1, 2)
+            .selectExpr("id AS value", "sha2(string(id), 512)")
+            .join(keys, "value");
+    assertThat(join.collectAsList()).isEmpty();
+    assertThat(join.queryExecution().executedPlan().toString())
+        .containsPattern(
+            "== Final Plan ==\\s+(ResultQueryStage.*\\s+\\+- )?(LocalTableScan|EmptyRelation)");
+  }
+
+  /** Returns whether both maps of a shuffle have finished. It requires a local master. */
+  private static boolean isComplete(int shuffleId) {
+    MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) SparkEnv.get().mapOutputTracker();
+    return tracker.getNumAvailableOutputs(shuffleId) == 2;
   }
 
   @Test

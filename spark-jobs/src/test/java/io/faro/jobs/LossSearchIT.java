@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import org.apache.spark.FetchFailed;
+import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleStatus;
 import org.apache.spark.api.java.JavaPairRDD;
+import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.scheduler.MapStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import scala.Tuple2;
 
 /** One loss must cost one stage attempt. */
 @ForEachSparkVersion
@@ -54,6 +59,61 @@ class LossSearchIT {
     environment.killServer(0);
     environment.killServer(1);
     gate.open();
+    job.join();
+  }
+
+  @Test
+  void recomputesAllMapsWhenEachAttemptFindsAnotherCorruptOne() throws Exception {
+    Gate gate = this.gate;
+    String marker = "payload of " + UUID.randomUUID();
+    CompletableFuture<?> job =
+        spark.submitApplication(
+            Map.of(
+                "spark.master", "local[1,3]",
+                "spark.faro.durability", "disk",
+                "spark.shuffle.compress", "false"),
+            (session, context) -> {
+              // Each of eight maps writes to its own partition.
+              JavaPairRDD<Integer, String> shuffled =
+                  createIntegers(context, 8, 8)
+                      .mapToPair(id -> new Tuple2<>(id, marker))
+                      .partitionBy(new HashPartitioner(8));
+              shuffled.count();
+              gate.pass();
+              TaskLog log = TaskLog.attach(context);
+              assertThat(shuffled.values().collect()).hasSize(8).containsOnly(marker);
+              assertThat(log.getSuccessfulMapIndexes()).contains(0, 1, 2, 3, 4, 5, 6, 7);
+            });
+    gate.awaitArrivals(1, job);
+    environment.corruptStoredText(marker);
+    gate.open();
+    job.join();
+  }
+
+  /** Early releases of Spark 3.5 roll back only the shuffle that a fetch failure names. */
+  @Test
+  void leavesIndeterminateShuffleToItsOwnFetchFailureWithoutTheDigest() throws Exception {
+    Gate gate = this.gate;
+    CompletableFuture<?> job =
+        spark.submitApplication(
+            Map.of("spark.faro.digest", "false"),
+            (session, context) -> {
+              JavaRDD<Integer> determinate = shuffle(createIntegers(context, 10, 1), 1).keys();
+              JavaRDD<Integer> indeterminate =
+                  shuffle(createIntegers(context, 10, 1), 1).keys().repartition(1);
+              JavaRDD<Integer> ids = determinate.union(indeterminate).coalesce(1);
+              assertThat(ids.count()).isEqualTo(20);
+              gate.pass();
+              TaskLog log = TaskLog.attach(context);
+              assertThat(ids.count()).isEqualTo(20);
+              assertThat(log.getTasks())
+                  .filteredOn(task -> task.taskType().equals("ResultTask"))
+                  .filteredOn(task -> task.reason() instanceof FetchFailed)
+                  .extracting(task -> ((FetchFailed) task.reason()).shuffleId())
+                  .hasSize(2)
+                  .doesNotHaveDuplicates();
+            });
+    environment.eraseServersAtGate(gate, 1, job);
     job.join();
   }
 

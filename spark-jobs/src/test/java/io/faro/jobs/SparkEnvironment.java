@@ -1,5 +1,7 @@
 package io.faro.jobs;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import ch.qos.logback.classic.Level;
 import io.faro.cli.config.Logging;
 import io.faro.cli.local.LocalCluster;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;
 import org.junit.jupiter.api.extension.ParameterResolutionException;
@@ -80,6 +83,24 @@ final class SparkEnvironment implements AutoCloseable {
     for (LocalNode server : cluster.getServers()) {
       Nodes.killAndHold(server);
       Nodes.eraseDataDirectories(server);
+    }
+    restartServers();
+  }
+
+  /** Kills every server, changes each occurrence of {@code text} in its files, and restarts it. */
+  void corruptStoredText(String text) throws IOException, InterruptedException {
+    for (LocalNode server : cluster.getServers()) {
+      Nodes.killAndHold(server);
+      for (Path dataDirectory : server.getDataDirectories()) {
+        try (Stream<Path> files = Files.walk(dataDirectory)) {
+          for (Path file : files.filter(Files::isRegularFile).toList()) {
+            String content = Files.readString(file, ISO_8859_1);
+            if (content.contains(text)) {
+              Files.writeString(file, content.replace(text, "?".repeat(text.length())), ISO_8859_1);
+            }
+          }
+        }
+      }
     }
     restartServers();
   }

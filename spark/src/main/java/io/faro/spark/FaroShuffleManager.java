@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The value of {@code spark.shuffle.manager}.
  *
  * <p>The superclass supplies the interface that each Spark version requires, a block resolver, and
- * the writers and readers of shuffles that have fallen back.
+ * the writers of shuffles that have fallen back.
  */
 public final class FaroShuffleManager extends SortShuffleManager {
   private final SparkConf conf;
@@ -101,18 +101,13 @@ public final class FaroShuffleManager extends SortShuffleManager {
     FaroShuffleHandle faroHandle = (FaroShuffleHandle) handle;
     MapOutputs outputs = MapOutputs.load(faroHandle, range);
     if (faroHandle.getPlacement().isBuiltIn()) {
-      ShuffleReader<K, C> reader =
-          FallbackReader.create(
-              faroHandle.dependency(),
-              outputs,
-              range,
-              (startMap, endMap) ->
-                  super.getReader(
-                      handle, startMap, endMap, startPartition, endPartition, context, metrics));
-      // Spark has taken its own snapshot, which is the pinned one only if nothing has changed
-      // since.
-      MapOutputs.load(faroHandle, range);
-      return reader;
+      return new FallbackReader<>(
+          faroHandle.dependency(),
+          serializers.getSerializer(faroHandle),
+          context,
+          outputs,
+          range,
+          metrics);
     }
     return new FaroShuffleReader<>(createTaskShuffle(faroHandle, context), outputs, range, metrics);
   }

@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -113,6 +114,17 @@ public final class SparkVersions {
       List<T> elements = new ArrayList<>();
       sequence.iterator().foreach(element -> elements.add(elementType.cast(element)));
       return elements;
+    } catch (ReflectiveOperationException e) {
+      throw propagateFailure(e);
+    }
+  }
+
+  /** Reads a private field that the class of {@code owner} declares. */
+  public static <T> T getField(Object owner, String fieldName, Class<T> type) {
+    try {
+      Field field = owner.getClass().getDeclaredField(fieldName);
+      field.setAccessible(true);
+      return type.cast(field.get(owner));
     } catch (ReflectiveOperationException e) {
       throw propagateFailure(e);
     }

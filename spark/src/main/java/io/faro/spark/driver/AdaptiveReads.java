@@ -17,7 +17,7 @@ final class AdaptiveReads {
 
   private AdaptiveReads() {}
 
-  static boolean isExchangeRdd(RDD<?> rdd) {
+  private static boolean isExchangeRdd(RDD<?> rdd) {
     return rdd.getClass().getName().equals(EXCHANGE_RDD_CLASS);
   }
 
@@ -46,7 +46,8 @@ final class AdaptiveReads {
       }
     }
     for (MapStatus status : statuses) {
-      if (skippedPartitions.stream().anyMatch(index -> status.getSizeForBlock(index) != 0)) {
+      if (status != null
+          && skippedPartitions.stream().anyMatch(index -> status.getSizeForBlock(index) != 0)) {
         throw new ContentConflictException(
             ("Shuffle %d is nondeterministic: recomputed maps wrote to partitions that adaptive"
                     + " execution has skipped as empty. The result would miss records. Create the"

@@ -5,12 +5,11 @@ package io.faro.spark.driver;
  * identifies the version of that RDD's content.
  *
  * @param sequence increases with each change in the application
- * @param nextRddId exceeds the id of every RDD that was created before the change
  * @param creationSite where the job's code has created the input of the shuffle
  */
-record ContentChange(long sequence, int shuffleId, int nextRddId, String creationSite) {
+record ContentChange(long sequence, int shuffleId, String creationSite) {
   /** The version of content whose lineage has never changed. */
-  static final ContentChange NONE = new ContentChange(0, -1, 0, "");
+  static final ContentChange NONE = new ContentChange(0, -1, "");
 
   static ContentChange selectLatest(ContentChange first, ContentChange second) {
     return first.sequence >= second.sequence ? first : second;

@@ -54,6 +54,8 @@ public final class DriverClient {
         new DriverEndpoint.LossReport(
             loss.getShuffleId(),
             Arrays.stream(loss.getAttemptIds()).boxed().collect(Collectors.toSet()),
+            context.stageId(),
+            context.stageAttemptNumber(),
             TaskReport.listShuffleIds(context)));
   }
 

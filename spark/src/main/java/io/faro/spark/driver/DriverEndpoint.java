@@ -14,7 +14,12 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
   static final String NAME = "FaroDriverEndpoint";
 
   /** {@code stageShuffleIds} are the shuffles that the reporting stage reads or writes. */
-  record LossReport(int shuffleId, Set<Long> attemptIds, Set<Integer> stageShuffleIds)
+  record LossReport(
+      int shuffleId,
+      Set<Long> attemptIds,
+      int stageId,
+      int stageAttempt,
+      Set<Integer> stageShuffleIds)
       implements Serializable {}
 
   /** The reply is whether the placement is obsolete. */
@@ -47,7 +52,7 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
       @Override
       public BoxedUnit apply(Object message) {
         if (message instanceof LossReport loss) {
-          recovery.unregisterLostMaps(loss.shuffleId(), loss.attemptIds(), loss.stageShuffleIds());
+          recovery.unregisterLostMaps(loss);
           call.reply(true);
         } else {
           call.reply(handleProblem((ProblemReport) message));

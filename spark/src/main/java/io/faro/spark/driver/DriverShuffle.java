@@ -14,7 +14,6 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
   private final ShufflePlacer placer;
   private final StageAttempts attempts;
   private final ShuffleContent content;
-  private final QueryResults queryResults;
 
   DriverShuffle(
       ShuffleDependency<Object, Object, Object> dependency,
@@ -26,7 +25,6 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
     this.placer = placer;
     this.attempts = attempts;
     this.content = new ShuffleContent(outputs);
-    this.queryResults = new QueryResults();
   }
 
   int getId() {
@@ -47,10 +45,6 @@ final class DriverShuffle implements FaroShuffleHandle.Owner {
 
   ShuffleContent getContent() {
     return content;
-  }
-
-  QueryResults getQueryResults() {
-    return queryResults;
   }
 
   @Override

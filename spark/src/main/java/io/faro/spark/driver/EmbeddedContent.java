@@ -1,94 +1,79 @@
 package io.faro.spark.driver;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.WeakHashMap;
+import io.faro.spark.compat.SparkVersions;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.spark.api.python.PythonFunction;
+import org.apache.spark.api.python.PythonRDD;
+import org.apache.spark.rdd.PartitionwiseSampledRDD;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.rdd.ZippedWithIndexRDD;
+import org.apache.spark.scheduler.ResultStage;
+import scala.Tuple3;
 
 /**
- * The RDDs that contain data from a shuffle which their dependencies do not show, and which Spark
- * cannot recompute: checkpoints, and the offsets of {@code zipWithIndex}. Confined to the
- * scheduler's thread.
+ * Recognizes the jobs whose result Spark embeds in other RDDs and cannot recompute: broadcasts,
+ * subqueries, checkpoints, and the offsets of {@code zipWithIndex}. No dependency shows which RDDs
+ * contain such a result, so the shuffles from which it derives must never change.
  */
 final class EmbeddedContent {
-  private final ShuffleRegistry shuffles;
+  /** A scope is named after a method of the RDD API, or after a capitalized SQL operator. */
+  private static final Pattern OPERATOR_SCOPE = Pattern.compile("\"name\":\"\\p{Lu}");
 
-  /** For each RDD, the last change of each shuffle at the time when the data was computed. */
-  private final Map<RDD<?>, Map<Integer, ContentChange>> changesByRdd = new WeakHashMap<>();
+  private static final String ZIP_METHOD_NAME = "zipWithIndex";
 
-  EmbeddedContent(ShuffleRegistry shuffles) {
-    this.shuffles = shuffles;
+  private EmbeddedContent() {}
+
+  /** Returns the shuffles whose content is embedded once the job of {@code stage} has finished. */
+  static Set<Integer> listShuffleIds(ResultStage stage, Lineage lineage, Properties properties) {
+    String scope = properties.getProperty("spark.rdd.scope", "");
+    boolean isOperatorJob =
+        OPERATOR_SCOPE.matcher(scope).find()
+            || properties.getProperty("spark.job.tags", "").contains("broadcast exchange");
+    boolean isEmbedded =
+        scope.contains(ZIP_METHOD_NAME)
+            || countsPythonOffsets(stage)
+            || (isOperatorJob && !acceptsAnyResult(stage));
+    return isEmbedded
+        ? lineage.getShuffleIds()
+        : lineage.listShuffleIdsOf(EmbeddedContent::awaitsCheckpoint);
   }
 
-  /** Returns the version of a checkpoint, whose dependencies no longer show it. */
-  ContentChange getVersion(RDD<?> rdd) {
-    return rdd.isCheckpointed()
-        ? changesByRdd.getOrDefault(rdd, Map.of()).values().stream()
-            .reduce(ContentChange.NONE, ContentChange::selectLatest)
-        : ContentChange.NONE;
-  }
-
-  /** Records that {@code rdd} contains data from the given versions of shuffles. */
-  private void addContent(RDD<?> rdd, Map<Integer, ContentChange> changesByShuffleId) {
-    changesByShuffleId.forEach(
-        changesByRdd.computeIfAbsent(rdd, ignored -> new HashMap<>())::putIfAbsent);
-  }
-
-  /** Returns the last change of each shuffle on which the root of {@code lineage} depends. */
-  private Map<Integer, ContentChange> listChanges(Lineage lineage) {
-    Map<Integer, ContentChange> changes = new HashMap<>();
-    for (RDD<?> rdd : lineage.getRdds()) {
-      if (rdd.isCheckpointed()) {
-        changes.putAll(changesByRdd.getOrDefault(rdd, Map.of()));
-      }
-    }
-    changes
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue().equals(ContentChange.NONE)
-                    && shuffles.findShuffle(entry.getKey()).isEmpty());
-    for (int shuffleId : lineage.getShuffleIds()) {
-      changes.put(shuffleId, getLastChange(shuffleId));
-    }
-    return changes;
-  }
-
-  /**
-   * Throws if {@code lineage} has both a shuffle and data from an earlier content of it. Records
-   * the data of the RDDs that the stage attempt may checkpoint.
-   */
-  void prepareAttempt(Lineage lineage) {
-    for (RDD<?> rdd : lineage.getRdds()) {
-      if (rdd.checkpointData().isDefined() && !rdd.isCheckpointed()) {
-        changesByRdd.put(rdd, listChanges(new Lineage(rdd)));
-      } else if (rdd instanceof ZippedWithIndexRDD && !changesByRdd.containsKey(rdd)) {
-        addContent(rdd, listChanges(new Lineage(rdd)));
-      }
-      changesByRdd
-          .getOrDefault(rdd, Map.of())
-          .forEach(
-              (shuffleId, change) -> {
-                if (lineage.getShuffleIds().contains(shuffleId)
-                    && !change.equals(getLastChange(shuffleId))) {
-                  throw createConflict(getLastChange(shuffleId));
-                }
-              });
-    }
+  /** Spark checkpoints such an RDD after the next job that depends on it. */
+  static boolean awaitsCheckpoint(RDD<?> rdd) {
+    return rdd.checkpointData().isDefined() && !rdd.isCheckpointed();
   }
 
   static ContentConflictException createConflict(ContentChange change) {
     return new ContentConflictException(
         change.describeConflict(
-            "a broadcast, subquery, checkpoint or zipWithIndex of this job may have read",
-            "Create the Dataset or RDD again"));
+            "a broadcast, subquery, checkpoint or zipWithIndex has read",
+            "Unpersist the shuffled Dataset or RDD and create it again"));
   }
 
-  private ContentChange getLastChange(int shuffleId) {
-    return shuffles
-        .findShuffle(shuffleId)
-        .map(shuffle -> shuffle.getContent().getLastChange())
-        .orElse(ContentChange.NONE);
+  /**
+   * Operators also sample the bounds of a sort, and fill caches. One that counts a cache for {@code
+   * zipWithIndex} omits the last partition.
+   */
+  private static boolean acceptsAnyResult(ResultStage stage) {
+    RDD<?> rdd = stage.rdd();
+    return rdd instanceof PartitionwiseSampledRDD
+        || rdd.elementClassTag().runtimeClass() == Tuple3.class
+        || (rdd.getStorageLevel().isValid() && stage.partitions().length == rdd.getNumPartitions());
+  }
+
+  /**
+   * PySpark sets no call site while another thread runs an action. The pickled function also has
+   * the method's name, unless it is so large that PySpark has broadcast it.
+   */
+  private static boolean countsPythonOffsets(ResultStage stage) {
+    if (!(stage.rdd() instanceof PythonRDD rdd)) {
+      return false;
+    }
+    StringBuilder pickle = new StringBuilder();
+    SparkVersions.getSequence(
+            SparkVersions.getField(rdd, "func", PythonFunction.class), "command", Byte.class)
+        .forEach(value -> pickle.append((char) value.byteValue()));
+    return stage.name().startsWith(ZIP_METHOD_NAME) || pickle.indexOf(ZIP_METHOD_NAME) >= 0;
   }
 }

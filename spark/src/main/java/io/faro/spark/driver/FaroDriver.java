@@ -8,6 +8,7 @@ import io.faro.client.ShuffleSpec;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
+import io.faro.spark.codec.RowSerializer;
 import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.PluginOptions;
@@ -75,7 +76,11 @@ public final class FaroDriver {
           e);
     }
     FaroDriver driver = new FaroDriver(cluster, options);
-    LossRecovery recovery = new LossRecovery(client, driver.shuffles);
+    if (driver.digestEnabled) {
+      AdaptiveRules.excludeInApplication(env.conf());
+    }
+    LossRecovery recovery =
+        new LossRecovery(client, driver.shuffles, driver.digestEnabled, env.conf());
     env.rpcEnv()
         .setupEndpoint(
             DriverEndpoint.NAME, new DriverEndpoint(env.rpcEnv(), driver.shuffles, recovery));
@@ -87,6 +92,10 @@ public final class FaroDriver {
       int shuffleId, ShuffleDependency<Object, Object, Object> dependency) {
     SparkContext current = dependency.rdd().context();
     SchedulerHooks hooks = attachToContext(current);
+    if (digestEnabled
+        && dependency.serializer().getClass().getName().equals(RowSerializer.REPLACED_CLASS)) {
+      AdaptiveRules.excludeInActiveSession();
+    }
     ShuffleSpec spec =
         ShuffleSpec.ofMapCount(
             shuffleId,
@@ -139,7 +148,9 @@ public final class FaroDriver {
       ReadConsistency consistency = new ReadConsistency(current, shuffles);
       schedulerHooks =
           new SchedulerHooks(
-              new StageAttempts(current, digestEnabled ? consistency::prepareAttempt : stage -> {}),
+              new StageAttempts(
+                  current,
+                  digestEnabled ? consistency::prepareAttempt : consistency::checkCoverage),
               consistency);
     }
     return schedulerHooks;

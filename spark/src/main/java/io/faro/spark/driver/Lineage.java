@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.RDD;
@@ -57,6 +58,24 @@ final class Lineage {
 
   Set<Integer> getShuffleIds() {
     return shuffleIds;
+  }
+
+  /** Returns the shuffles on which any RDD that matches {@code filter} depends. */
+  Set<Integer> listShuffleIdsOf(Predicate<RDD<?>> filter) {
+    Set<RDD<?>> ancestors = new HashSet<>();
+    Set<Integer> ancestorShuffleIds = new HashSet<>();
+    for (int index = rdds.size() - 1; index >= 0; index--) {
+      RDD<?> rdd = rdds.get(index);
+      if (ancestors.contains(rdd) || filter.test(rdd)) {
+        for (Dependency<?> dependency : getDependencies(rdd)) {
+          ancestors.add(dependency.rdd());
+          if (dependency instanceof ShuffleDependency<?, ?, ?> shuffle) {
+            ancestorShuffleIds.add(shuffle.shuffleId());
+          }
+        }
+      }
+    }
+    return ancestorShuffleIds;
   }
 
   List<Dependency<?>> getDependencies(RDD<?> rdd) {

@@ -12,14 +12,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
+import org.apache.spark.SparkConf;
 import org.apache.spark.rdd.DeterministicLevel;
-import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.util.ThreadUtils;
 import org.slf4j.Logger;
@@ -29,7 +32,10 @@ import org.slf4j.LoggerFactory;
  * Unregisters the map outputs that have lost blocks, so that Spark recomputes exactly those.
  *
  * <p>Spark aborts a stage after four failed attempts. So the first report starts a search of all
- * the stage's shuffles, which also finds the losses that no reader has reached yet.
+ * the stage's shuffles, which also finds the losses that no reader has reached yet. It reads no
+ * blocks, and so misses corrupt ones. A stage's last attempt therefore gets only recomputed inputs.
+ *
+ * <p>Confined to the thread of the {@link DriverEndpoint}.
  */
 final class LossRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LossRecovery.class);
@@ -46,22 +52,35 @@ final class LossRecovery {
 
   private static final int MAX_CONCURRENT_SEARCHES = 8;
 
+  private static final int MAX_STAGE_COUNT = 1024;
+
   private final FaroClient client;
   private final ShuffleRegistry shuffles;
+  private final boolean digestEnabled;
 
-  LossRecovery(FaroClient client, ShuffleRegistry shuffles) {
+  /** After losses in this many of its attempts, a stage has only one left. */
+  private final int maxFailedAttemptCount;
+
+  private final Map<Integer, Set<Integer>> failedAttemptsByStageId =
+      new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<Integer, Set<Integer>> eldest) {
+          return size() > MAX_STAGE_COUNT;
+        }
+      };
+
+  LossRecovery(FaroClient client, ShuffleRegistry shuffles, boolean digestEnabled, SparkConf conf) {
     this.client = client;
     this.shuffles = shuffles;
+    this.digestEnabled = digestEnabled;
+    this.maxFailedAttemptCount =
+        Math.max(2, conf.getInt("spark.stage.maxConsecutiveAttempts", 4) - 1);
   }
 
-  /**
-   * Searches nothing if none of {@code reportedAttemptIds} is still registered.
-   *
-   * @param stageShuffleIds the shuffles that the reporting stage reads or writes
-   */
-  void unregisterLostMaps(
-      int shuffleId, Set<Long> reportedAttemptIds, Set<Integer> stageShuffleIds) {
-    DriverShuffle reported = shuffles.findShuffle(shuffleId).orElse(null);
+  /** Searches nothing if none of the reported attempts is still registered. */
+  void unregisterLostMaps(DriverEndpoint.LossReport report) {
+    Set<Long> reportedAttemptIds = report.attemptIds();
+    DriverShuffle reported = shuffles.findShuffle(report.shuffleId()).orElse(null);
     if (reported == null) {
       return;
     }
@@ -70,14 +89,34 @@ final class LossRecovery {
       reported.getOutputs().invalidateExecutorCaches();
       return;
     }
+    List<DriverShuffle> candidates =
+        Stream.concat(Stream.of(report.shuffleId()), report.stageShuffleIds().stream())
+            .distinct()
+            .flatMap(id -> shuffles.findShuffle(id).stream())
+            // Early releases of Spark 3.5 roll back only the shuffle that a fetch failure names.
+            .filter(
+                shuffle ->
+                    digestEnabled
+                        || shuffle.equals(reported)
+                        || !isIndeterminate(shuffle.getDependency()))
+            .toList();
+    Set<Integer> failedAttempts =
+        failedAttemptsByStageId.computeIfAbsent(report.stageId(), ignored -> new HashSet<>());
+    failedAttempts.add(report.stageAttempt());
+    if (failedAttempts.size() >= maxFailedAttemptCount) {
+      LOG.warn(
+          "{} attempts of stage {} have found lost blocks, so all maps of its shuffles run again",
+          failedAttempts.size(),
+          report.stageId());
+      candidates.forEach(shuffle -> shuffle.getOutputs().unregisterAll());
+      return;
+    }
     long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
     ExecutorService executor =
         ThreadUtils.newDaemonFixedThreadPool(MAX_CONCURRENT_SEARCHES, "faro-loss-search");
     try {
       CompletableFuture.allOf(
-              Stream.concat(Stream.of(shuffleId), stageShuffleIds.stream())
-                  .distinct()
-                  .flatMap(id -> shuffles.findShuffle(id).stream())
+              candidates.stream()
                   .map(
                       shuffle ->
                           CompletableFuture.runAsync(
@@ -121,10 +160,12 @@ final class LossRecovery {
   }
 
   private static boolean mustRunMapsTogether(ShuffleDependency<?, ?, ?> dependency) {
-    RDD<?> rdd = dependency.rdd();
-    return rdd.isBarrier()
-        || (rdd.outputDeterministicLevel().equals(DeterministicLevel.INDETERMINATE())
-            && !SparkVersions.retriesOnChecksumMismatch(dependency));
+    return dependency.rdd().isBarrier() || isIndeterminate(dependency);
+  }
+
+  private static boolean isIndeterminate(ShuffleDependency<?, ?, ?> dependency) {
+    return dependency.rdd().outputDeterministicLevel().equals(DeterministicLevel.INDETERMINATE())
+        && !SparkVersions.retriesOnChecksumMismatch(dependency);
   }
 
   private static long countMaps(MapStatus[] statuses, Set<Long> attemptIds) {
@@ -163,8 +204,11 @@ final class LossRecovery {
           Duration.ofNanos(
               Math.max(serverDeadlineNanos - System.nanoTime(), MIN_SERVER_TIMEOUT.toNanos()));
       try {
-        Arrays.stream(Blocking.await(client.findMissingAttempts(handle, request.build(), timeout)))
-            .forEach(lostAttemptIds::add);
+        CompletableFuture<long[]> search =
+            client
+                .findMissingAttempts(handle, request.build(), timeout)
+                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        Arrays.stream(Blocking.await(search)).forEach(lostAttemptIds::add);
       } catch (IOException e) {
         LOG.warn("Cannot search {} for further losses", handle, e);
         return;

@@ -1,7 +1,6 @@
 package io.faro.spark.driver;
 
 import io.faro.spark.shuffle.TaskReport;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,8 @@ import scala.Option;
  * <p>Before each stage attempt it pins the content of the stage's inputs, and the attempt's tasks
  * can read no other. The whole attempt thus computes one version of its RDD. Nothing in its lineage
  * that derives from an earlier version survives: map outputs and cached partitions are recomputed,
- * and if Spark cannot recompute something, the job fails.
+ * and the job fails if it has delivered results, or if such a version has been {@link
+ * EmbeddedContent embedded} anywhere.
  *
  * <p>Confined to the scheduler's thread.
  */
@@ -37,31 +37,56 @@ final class ReadConsistency {
     final Map<Integer, ContentChange> versionsByAttempt = new HashMap<>();
     ResultSequences.@Nullable Sequence sequence;
 
-    /**
-     * For each shuffle in the lineage, what the job's result will derive from, if RDDs embed it.
-     */
-    final Map<Integer, QueryResults.Result> pendingResults = new HashMap<>();
+    /** The shuffles whose content is embedded once the job has finished. */
+    Set<Integer> embeddedShuffleIds = Set.of();
   }
 
   private final DAGScheduler scheduler;
   private final ShuffleRegistry shuffles;
   private final CachedRdds cachedRdds;
-  private final EmbeddedContent embeddedContent;
   private final ResultSequences sequences = new ResultSequences();
   private final Map<Stage, StageState> statesByStage = new WeakHashMap<>();
+
+  /** The dependencies of a checkpoint no longer show its version. */
+  private final Map<RDD<?>, ContentChange> versionsByCheckpoint = new WeakHashMap<>();
+
   private long changeCount;
 
   ReadConsistency(SparkContext context, ShuffleRegistry shuffles) {
     this.scheduler = context.dagScheduler();
     this.shuffles = shuffles;
     this.cachedRdds = new CachedRdds(context);
-    this.embeddedContent = new EmbeddedContent(shuffles);
   }
 
   /** Runs before the tasks of the latest attempt of {@code stage} are created. */
   void prepareAttempt(Stage stage) {
+    abortOnConflict(stage, () -> prepareLineage(stage));
+  }
+
+  /**
+   * Replaces {@link #prepareAttempt} without digests. Even a deterministic plan can skip records,
+   * if a loss has unregistered outputs while the scheduler summed their sizes.
+   */
+  void checkCoverage(Stage stage) {
+    Lineage lineage = new Lineage(stage.rdd());
+    for (RDD<?> rdd : lineage.getRdds()) {
+      for (Dependency<?> dependency : lineage.getDependencies(rdd)) {
+        if (lineage.isInStage(rdd) && dependency instanceof ShuffleDependency<?, ?, ?> input) {
+          shuffles
+              .findShuffle(input.shuffleId())
+              .map(shuffle -> shuffle.getOutputs().copyStatuses())
+              .ifPresent(
+                  statuses ->
+                      abortOnConflict(
+                          stage, () -> AdaptiveReads.checkCoverage(rdd, input, statuses)));
+        }
+      }
+    }
+  }
+
+  private void abortOnConflict(Stage stage, Runnable check) {
     try {
-      prepareLineage(stage);
+      check.run();
     } catch (ContentConflictException e) {
       // Spark would report the exception as a failure of the task's serialization.
       abortJobs(stage, e);
@@ -84,18 +109,9 @@ final class ReadConsistency {
         abortJobs(stage, e);
         return;
       }
-      state.pendingResults.forEach(
-          (shuffleId, result) ->
-              shuffles
-                  .findShuffle(shuffleId)
-                  .ifPresent(
-                      input ->
-                          input
-                              .getQueryResults()
-                              .addResult(
-                                  result.limitTo(version),
-                                  SqlJobs.findQuery(findProperties(stage)))));
-      state.pendingResults.clear();
+      if (((ResultStage) stage).activeJob().exists(ReadConsistency::lacksOneTask)) {
+        listContents(state.embeddedShuffleIds).forEach(content -> content.markEmbedded(version));
+      }
     } else if (stage instanceof ShuffleMapStage mapStage
         && mapStage.shuffleDep().shuffleId() == shuffle.getId()) {
       shuffle.getContent().recordMap(task, version);
@@ -109,17 +125,11 @@ final class ReadConsistency {
     StageState state = statesByStage.computeIfAbsent(stage, ignored -> new StageState());
     state.versionsByAttempt.put(stage.latestInfo().attemptNumber(), version);
 
-    Properties properties = findProperties(stage);
-    Object query = SqlJobs.findQuery(properties);
-    List<DriverShuffle> ancestors = new ArrayList<>();
-    lineage.getShuffleIds().forEach(id -> shuffles.findShuffle(id).ifPresent(ancestors::add));
-    for (DriverShuffle ancestor : ancestors) {
-      ContentChange change = ancestor.getContent().getLastChange();
-      if (ancestor.getQueryResults().hasStaleResult(lineage, query, change)) {
-        throw EmbeddedContent.createConflict(change);
+    for (ShuffleContent content : listContents(lineage.getShuffleIds())) {
+      if (content.hasChangedSinceEmbedding()) {
+        throw EmbeddedContent.createConflict(content.getLastChange());
       }
     }
-    embeddedContent.prepareAttempt(lineage);
 
     if (stage instanceof ShuffleMapStage mapStage) {
       shuffles
@@ -130,24 +140,21 @@ final class ReadConsistency {
         state.sequence = sequences.addJob((ResultStage) stage);
       }
       state.sequence.checkVersion(version);
-      boolean isZip = stage.name().startsWith("zipWithIndex at ");
-      if (isZip || SqlJobs.isNestedJob(stage.rdd(), properties)) {
-        Set<Integer> ownShuffleIds = SqlJobs.listOwnShuffleIds(lineage);
-        for (DriverShuffle ancestor : ancestors) {
-          QueryResults.Kind sqlKind =
-              ownShuffleIds.contains(ancestor.getId())
-                  ? QueryResults.Kind.OWN_PLAN
-                  : QueryResults.Kind.SHARED_INPUT;
-          state.pendingResults.put(
-              ancestor.getId(),
-              new QueryResults.Result(
-                  isZip ? QueryResults.Kind.ZIP_WITH_INDEX : sqlKind,
-                  stage.rdd().id(),
-                  ancestor.getContent().getLastChange()));
-        }
-      }
+      state.embeddedShuffleIds =
+          EmbeddedContent.listShuffleIds((ResultStage) stage, lineage, findProperties(stage));
     }
     cachedRdds.prepareAttempt(stage, lineage, rdd -> Objects.requireNonNull(versions.get(rdd)));
+  }
+
+  private static boolean lacksOneTask(ActiveJob job) {
+    return job.numFinished() == job.numPartitions() - 1;
+  }
+
+  private List<ShuffleContent> listContents(Set<Integer> shuffleIds) {
+    return shuffleIds.stream()
+        .flatMap(shuffleId -> shuffles.findShuffle(shuffleId).stream())
+        .map(DriverShuffle::getContent)
+        .toList();
   }
 
   /**
@@ -167,7 +174,7 @@ final class ReadConsistency {
   private Map<RDD<?>, ContentChange> updateVersions(Lineage lineage) {
     Map<RDD<?>, ContentChange> versions = new HashMap<>();
     for (RDD<?> rdd : lineage.getRdds()) {
-      ContentChange version = embeddedContent.getVersion(rdd);
+      ContentChange version = versionsByCheckpoint.getOrDefault(rdd, ContentChange.NONE);
       for (Dependency<?> dependency : lineage.getDependencies(rdd)) {
         ContentChange parentVersion = Objects.requireNonNull(versions.get(dependency.rdd()));
         version = ContentChange.selectLatest(version, parentVersion);
@@ -184,16 +191,16 @@ final class ReadConsistency {
         }
       }
       versions.put(rdd, version);
+      if (EmbeddedContent.awaitsCheckpoint(rdd)) {
+        versionsByCheckpoint.put(rdd, version);
+      }
     }
     return versions;
   }
 
   private ContentChange addChange(ShuffleDependency<?, ?, ?> dependency) {
     return new ContentChange(
-        ++changeCount,
-        dependency.shuffleId(),
-        dependency.rdd().context().newRddId(),
-        dependency.rdd().getCreationSite());
+        ++changeCount, dependency.shuffleId(), dependency.rdd().getCreationSite());
   }
 
   private Properties findProperties(Stage stage) {

@@ -31,6 +31,10 @@ final class ShuffleContent {
   private final Set<Long> staleAttemptIds = new HashSet<>();
   private ContentChange inputVersion = ContentChange.NONE;
   private ContentChange lastChange = ContentChange.NONE;
+
+  /** The sequence of the oldest version that has {@link EmbeddedContent embedded} this shuffle. */
+  private long embeddedSequence = Long.MAX_VALUE;
+
   private long contentHash = NO_HASH;
   private long attemptIdHash = NO_HASH;
   private volatile long pinnedHash = NO_HASH;
@@ -46,6 +50,15 @@ final class ShuffleContent {
 
   ContentChange getLastChange() {
     return lastChange;
+  }
+
+  /** Records that a finished job's result, which has {@code version}, is embedded in other RDDs. */
+  void markEmbedded(ContentChange version) {
+    embeddedSequence = Math.min(embeddedSequence, version.sequence());
+  }
+
+  boolean hasChangedSinceEmbedding() {
+    return lastChange.sequence() > embeddedSequence;
   }
 
   /** Unregisters the outputs that were not computed from {@code version} of the input. */

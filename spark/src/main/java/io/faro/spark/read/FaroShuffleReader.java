@@ -39,7 +39,6 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
   public Iterator<Product2<K, C>> read() {
     BlockInput input = new BlockInput(shuffle, outputs, range, metrics);
     context.addTaskCompletionListener((TaskCompletionListener) ignored -> input.close());
@@ -49,17 +48,25 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
         new ChunkDecoder(
             shuffle.format(), input, serializer.supportsRelocationOfSerializedObjects());
     Iterator<Product2<Object, Object>> records =
-        new RecordIterator(decoder, serializer.newInstance(), context, metrics, input::close);
-    if (dependency.keyOrdering().isDefined() || dependency.aggregator().isDefined()) {
-      return new InterruptibleIterator<>(
-          context, (Iterator<Product2<K, C>>) aggregateAndSort(records));
-    }
-    return (Iterator<Product2<K, C>>) (Iterator<?>) records;
+        new RecordIterator(
+            () -> decoder.nextStream() ? decoder : null,
+            serializer.newInstance(),
+            context,
+            metrics,
+            input::close);
+    return aggregateAndSort(records, dependency, serializer, context);
   }
 
   /** A sorter with an aggregator would miss equal keys if the ordering ties them with others. */
-  @SuppressWarnings("unchecked") // A Tuple2 is a Product2.
-  private Iterator<?> aggregateAndSort(Iterator<Product2<Object, Object>> records) {
+  @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
+  static <K, C> Iterator<Product2<K, C>> aggregateAndSort(
+      Iterator<Product2<Object, Object>> records,
+      ShuffleDependency<Object, Object, Object> dependency,
+      Serializer serializer,
+      TaskContext context) {
+    if (dependency.keyOrdering().isEmpty() && dependency.aggregator().isEmpty()) {
+      return (Iterator<Product2<K, C>>) (Iterator<?>) records;
+    }
     Iterator<?> aggregated = records;
     if (dependency.aggregator().isDefined()) {
       Aggregator<Object, Object, Object> aggregator = dependency.aggregator().get();
@@ -68,11 +75,12 @@ public final class FaroShuffleReader<K, C> implements ShuffleReader<K, C> {
               ? aggregator.combineCombinersByKey(records, context)
               : aggregator.combineValuesByKey(records, context);
     }
-    if (dependency.keyOrdering().isEmpty()) {
-      return aggregated;
+    if (dependency.keyOrdering().isDefined()) {
+      aggregated =
+          SparkVersions.createSorter(
+                  context, Option.empty(), Option.empty(), dependency.keyOrdering(), serializer)
+              .insertAllAndUpdateMetrics((Iterator<Product2<Object, Object>>) aggregated);
     }
-    return SparkVersions.createSorter(
-            context, Option.empty(), Option.empty(), dependency.keyOrdering(), shuffle.serializer())
-        .insertAllAndUpdateMetrics((Iterator<Product2<Object, Object>>) aggregated);
+    return new InterruptibleIterator<>(context, (Iterator<Product2<K, C>>) aggregated);
   }
 }

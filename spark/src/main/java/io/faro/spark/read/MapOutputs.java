@@ -8,7 +8,6 @@ import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.Placement;
 import io.faro.spark.shuffle.ReadRange;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.apache.spark.MapOutputTracker;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.MapOutputTrackerWorker;
@@ -57,10 +56,8 @@ public final class MapOutputs {
     return statuses.length;
   }
 
-  long sumBytes(int mapOffset, int startPartition, int endPartition) {
-    return IntStream.range(startPartition, endPartition)
-        .mapToLong(statuses[mapOffset]::getSizeForBlock)
-        .sum();
+  MapStatus getStatus(int mapOffset) {
+    return statuses[mapOffset];
   }
 
   ReadRequest createRequest(PartitionLayout layout, int[] partitions) {

@@ -1,7 +1,7 @@
 package io.faro.spark.read;
 
-import io.faro.spark.codec.ChunkDecoder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.NoSuchElementException;
 import org.apache.spark.TaskContext;
@@ -13,9 +13,14 @@ import scala.Tuple2;
 import scala.collection.AbstractIterator;
 import scala.collection.Iterator;
 
-/** Deserializes the streams of a decoder one after another, and stops if the task is killed. */
+/** Deserializes streams one after another, and stops if the task is killed. */
 final class RecordIterator extends AbstractIterator<Product2<Object, Object>> {
-  private final ChunkDecoder decoder;
+  interface StreamSource {
+    /** Returns null after the last stream. */
+    @Nullable InputStream openNextStream() throws IOException;
+  }
+
+  private final StreamSource source;
   private final SerializerInstance serializer;
   private final TaskContext context;
   private final ShuffleReadMetricsReporter metrics;
@@ -24,12 +29,12 @@ final class RecordIterator extends AbstractIterator<Product2<Object, Object>> {
   private boolean finished;
 
   RecordIterator(
-      ChunkDecoder decoder,
+      StreamSource source,
       SerializerInstance serializer,
       TaskContext context,
       ShuffleReadMetricsReporter metrics,
       Runnable completionAction) {
-    this.decoder = decoder;
+    this.source = source;
     this.serializer = serializer;
     this.context = context;
     this.metrics = metrics;
@@ -54,8 +59,9 @@ final class RecordIterator extends AbstractIterator<Product2<Object, Object>> {
 
   private @Nullable Iterator<Tuple2<Object, Object>> findNonEmptyStream() {
     while (!finished && (stream == null || !stream.hasNext())) {
-      if (moveToNextStream()) {
-        stream = serializer.deserializeStream(decoder).asKeyValueIterator();
+      InputStream input = openNextStream();
+      if (input != null) {
+        stream = serializer.deserializeStream(input).asKeyValueIterator();
       } else {
         stream = null;
         finished = true;
@@ -65,9 +71,9 @@ final class RecordIterator extends AbstractIterator<Product2<Object, Object>> {
     return stream;
   }
 
-  private boolean moveToNextStream() {
+  private @Nullable InputStream openNextStream() {
     try {
-      return decoder.nextStream();
+      return source.openNextStream();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,12 +1,15 @@
 package io.faro.spark.write;
 
+import com.esotericsoftware.kryo.Kryo;
 import io.faro.core.Hashing;
+import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.shuffle.DigestMode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import org.apache.spark.serializer.JavaSerializer;
+import org.apache.spark.serializer.KryoSerializationStream;
 import org.apache.spark.serializer.SerializationStream;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.serializer.SerializerInstance;
@@ -94,6 +97,9 @@ final class ContentDigest {
       boolean hashesBytes = mode == DigestMode.RECORDS;
       this.javaHasher = hashesBytes && usesJavaSerialization ? new JavaStreamHasher() : null;
       this.stream = serializer.serializeStream(hashesBytes ? new HashingOutput(output) : output);
+      if (hashesBytes && stream.getClass() == KryoSerializationStream.class) {
+        EnumTableSerializer.install(SparkVersions.getField(stream, "kryo", Kryo.class));
+      }
     }
 
     void writeRecord(int partition, Object key, Object value) {

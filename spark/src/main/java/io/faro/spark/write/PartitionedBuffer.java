@@ -21,6 +21,8 @@ final class PartitionedBuffer extends OutputStream {
   /** A segment's partition and end offset in arrays that grow by doubling, and its sorted entry. */
   private static final int SEGMENT_BYTES = 24;
 
+  private static final int MIN_SEGMENT_COUNT = 64;
+
   /** The unit of memory reservations. The first is not reserved, so every task makes progress. */
   private static final int RESERVATION_BYTES = 1 << 20;
 
@@ -36,8 +38,8 @@ final class PartitionedBuffer extends OutputStream {
   private long drainCount;
 
   // A segment is a range of bytes that belongs to one partition.
-  private int[] segmentPartitions = new int[64];
-  private int[] segmentEnds = new int[64];
+  private int[] segmentPartitions = new int[MIN_SEGMENT_COUNT];
+  private int[] segmentEnds = new int[MIN_SEGMENT_COUNT];
   private long[] sortedSegments = new long[0];
   private int segmentCount;
   private final int[] partitionOffsets;
@@ -70,6 +72,13 @@ final class PartitionedBuffer extends OutputStream {
     return drainCount;
   }
 
+  /** Returns the size of the pages and segment arrays, which stay allocated after a drain. */
+  long getAllocatedBytes() {
+    return (long) pages.size() * PAGE_BYTES
+        + 2L * Integer.BYTES * segmentEnds.length
+        + (long) Long.BYTES * sortedSegments.length;
+  }
+
   @Override
   public void write(int value) throws IOException {
     write(new byte[] {(byte) value}, 0, 1);
@@ -83,6 +92,7 @@ final class PartitionedBuffer extends OutputStream {
       }
       if (dataBytes >> PAGE_SHIFT == pages.size()) {
         pages.add(new byte[PAGE_BYTES]);
+        trimToCapacity();
       }
       int pageOffset = dataBytes & (PAGE_BYTES - 1);
       int count = Math.min(end - offset, PAGE_BYTES - pageOffset);
@@ -106,10 +116,27 @@ final class PartitionedBuffer extends OutputStream {
       if (segmentCount == segmentEnds.length) {
         segmentPartitions = Arrays.copyOf(segmentPartitions, 2 * segmentCount);
         segmentEnds = Arrays.copyOf(segmentEnds, 2 * segmentCount);
+        trimToCapacity();
       }
       segmentPartitions[segmentCount++] = partition;
     }
     segmentEnds[segmentCount - 1] = dataBytes;
+  }
+
+  /** Drops what an earlier fill with other record sizes has left, if the total is too large. */
+  private void trimToCapacity() {
+    if (getAllocatedBytes() <= capacityBytes + PAGE_BYTES) {
+      return;
+    }
+    pages.subList(Math.min(pages.size(), (dataBytes >> PAGE_SHIFT) + 1), pages.size()).clear();
+    int maxLength = Math.max(MIN_SEGMENT_COUNT, 2 * segmentCount);
+    if (segmentEnds.length > maxLength) {
+      segmentPartitions = Arrays.copyOf(segmentPartitions, maxLength);
+      segmentEnds = Arrays.copyOf(segmentEnds, maxLength);
+    }
+    if (sortedSegments.length > segmentCount) {
+      sortedSegments = new long[0];
+    }
   }
 
   /**
@@ -145,8 +172,8 @@ final class PartitionedBuffer extends OutputStream {
     dataBytes = 0;
     segmentCount = 0;
     pages.clear();
-    segmentPartitions = new int[64];
-    segmentEnds = new int[64];
+    segmentPartitions = new int[MIN_SEGMENT_COUNT];
+    segmentEnds = new int[MIN_SEGMENT_COUNT];
     sortedSegments = new long[0];
     capacityBytes = RESERVATION_BYTES;
   }
@@ -164,6 +191,7 @@ final class PartitionedBuffer extends OutputStream {
     }
     if (sortedSegments.length < segmentCount) {
       sortedSegments = new long[segmentCount];
+      trimToCapacity();
     }
     long start = 0;
     for (int segment = 0; segment < segmentCount; segment++) {

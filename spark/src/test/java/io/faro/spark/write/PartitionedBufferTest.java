@@ -84,6 +84,28 @@ class PartitionedBufferTest {
     }
   }
 
+  @Example
+  void staysWithinItsReservationWhenRecordSizesChange() throws IOException {
+    int maxBytes = 8 << 20;
+    PartitionedBuffer buffer =
+        new PartitionedBuffer(
+            new ChunkEncoder(format, (partition, bytes, length, last) -> {}),
+            nanos -> {},
+            2,
+            maxBytes,
+            byteCount -> true);
+    for (int recordBytes : new int[] {10_000, 1, 10_000, 50, 1}) {
+      byte[] record = new byte[recordBytes];
+      long finalDrainCount = buffer.getDrainCount() + 2;
+      for (int index = 0; buffer.getDrainCount() < finalDrainCount; index++) {
+        buffer.selectPartition(index % 2);
+        buffer.write(record);
+      }
+      // The last page and the last record may exceed it.
+      assertThat(buffer.getAllocatedBytes()).isLessThan(maxBytes + (64 << 10));
+    }
+  }
+
   /** Returns 1 byte to 2 MiB, compressible or not. */
   private static byte[] createRecord(Random random) {
     byte[] record = new byte[1 + random.nextInt(1 << random.nextInt(22))];

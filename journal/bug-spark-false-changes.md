@@ -1,0 +1,22 @@
+# Deterministic jobs still counted as changed
+
+**Found by** independent testers (models) and by the author of the digest. After a loss, each job failed as nondeterministic although Spark alone survives.
+
+**A fallback.** Spark's reader aggregates blocks as they arrive, and [one reader for each map](bug-spark-input-order.md) could not aggregate across maps, took quadratic time, and
+read a range of partitions in another order than Faro. `FallbackBlocks` now fetches batches of 4 MiB with Spark's fetcher and delivers them in Faro's order. Early blocks wait in 16 MiB, and one that does
+not fit is fetched again. Test: `FallbackOrderIT`. Cost: batches do not overlap, and adjacent blocks are not fetched as one. Not measured.
+
+**Enum keys under Kryo.** Kryo's bytes do not delimit entries, and an entry's bytes depend on the class names and references before it, so entries cannot be hashed separately.
+The plugin instead makes Kryo write JDK tables with enum keys sorted by name, in the same format. Test: `LineageRollbackIT.acceptsHashTablesWithEnumKeysInAnotherOrderWithKryo`. Cost: one sort for each such table.
+
+**Open: other tables.** Sorting all keys would need an order of arbitrary objects. Their bytes give one, but serializing a record twice [broke custom serializers](bug-spark-digest-serializers.md). For an
+unknown class no hash can decide at all: a table and a list can write the same bytes, and only the table may be reordered. `acceptsHashTablesInAnotherOrderWithKryo` is expected to fail.
+
+**Open: aggregations that spill at other points.** Spark spills when the executor's other tasks leave too little memory, which a plugin cannot replay. The sums are then other numbers,
+such as `(0.1 + 0.2) + 0.3` and `0.1 + (0.2 + 0.3)`, and no digest can accept them safely:
+
+1. Let a map write the sum `x` to two partitions, and its recomputation `y`, one bit apart. One reducer has delivered `x`.
+2. Another job writes a random choice of `x` and `y` to both partitions, and selects the rows equal to `x` in the first and all others in the second. Mixing its attempts returns a row twice or never.
+3. The plugin sees the same records in both jobs, so a digest that accepts the first accepts the second. That excludes rounding and ignoring floats, which 0.2.0 did for PySpark.
+
+Such a job fails only if it has used the old records. `acceptsFloatingPointSumsThatSpilledAtOtherPoints` is expected to fail.

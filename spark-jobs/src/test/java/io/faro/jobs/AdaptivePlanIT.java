@@ -1,0 +1,153 @@
+package io.faro.jobs;
+
+import static io.faro.jobs.Datasets.createIntegers;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Map;
+import org.apache.spark.MapOutputTrackerMaster;
+import org.apache.spark.api.java.JavaRDD;
+import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.FilterFunction;
+import org.apache.spark.api.java.function.MapFunction;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.sql.Row;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.functions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Adaptive plans whose shuffles have more rows after a loss than when the plan was made. */
+@ForEachSparkVersion
+class AdaptivePlanIT {
+  private static final String EXCLUDED_RULES_KEY = "spark.sql.adaptive.optimizer.excludedRules";
+
+  private final RemoteSpark spark;
+  private final Gate marker;
+
+  AdaptivePlanIT(int majorVersion, SparkEnvironment environment) throws IOException {
+    this.spark = environment.getSpark(majorVersion);
+    this.marker = new Gate(environment.createDirectory());
+  }
+
+  @Test
+  void keepsAggregateOverOneRow() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> keys =
+              createGrowingIds(session, 1, marker)
+                  .selectExpr("id % 2 AS key")
+                  .repartition(2, functions.col("key"))
+                  .distinct();
+          assertThat(keys.collectAsList()).hasSize(1);
+          marker.open();
+          loseAllShuffles(context);
+          assertThat(keys.collectAsList()).hasSize(2);
+        });
+  }
+
+  @Test
+  void keepsJoinWithAnEmptySide() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) -> {
+          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+          session.conf().set("spark.sql.adaptive.coalescePartitions.enabled", "false");
+          Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
+          Dataset<Row> smallIds =
+              ids.join(ids.where("value >= 5").toDF("key"), functions.expr("value = key"), "anti");
+          assertThat(smallIds.collectAsList()).hasSize(5);
+          marker.open();
+          loseAllShuffles(context);
+          assertThat(smallIds.collectAsList()).hasSize(5);
+        });
+  }
+
+  @Test
+  void keepsLimitOverACache() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
+          JavaRDD<Integer> uncachedIds = ids.javaRDD();
+          // The cache is filled without an exchange.
+          ids.cache().collectAsList();
+          JavaRDD<Integer> limited = ids.limit(10).sortWithinPartitions("value").javaRDD();
+          assertThat(limited.count()).isEqualTo(5);
+          marker.open();
+          loseAllShuffles(context);
+          assertThat(uncachedIds.count()).isEqualTo(20);
+          assertThat(limited.count()).isEqualTo(10);
+        });
+  }
+
+  /** A session's own value replaces the application's default. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", "example.Rule"})
+  void keepsLimit(String excludedRule) {
+    Gate marker = this.marker;
+    spark.runApplication(
+        excludedRule.isEmpty() ? Map.of() : Map.of(EXCLUDED_RULES_KEY, excludedRule),
+        (session, context) -> {
+          Dataset<Long> ids =
+              createGrowingIds(session, 5, marker)
+                  .repartition(2, functions.col("id"))
+                  .limit(10)
+                  .sortWithinPartitions("id");
+          assertThat(ids.collectAsList()).hasSize(5);
+          marker.open();
+          loseAllShuffles(context);
+          assertThat(ids.collectAsList()).hasSize(10);
+          assertThat(session.conf().get(EXCLUDED_RULES_KEY)).contains(excludedRule);
+        });
+  }
+
+  @Test
+  void failsPlanThatSkipsWrittenPartitionsWithoutTheDigest() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        Map.of(
+            "spark.faro.digest", "false", "spark.sql.adaptive.advisoryPartitionSizeInBytes", "1"),
+        (session, context) -> {
+          // The first attempt writes to one skewed partition, and the second to all.
+          Dataset<Long> ids =
+              session
+                  .range(0, 1000, 1, 2)
+                  .map((MapFunction<Long, Long>) id -> marker.isOpen() ? id : 0, Encoders.LONG());
+          ids.createTempView("numbers");
+          Dataset<Row> rows = session.sql("SELECT /*+ REBALANCE(value) */ value FROM numbers");
+          assertThat(rows.collectAsList()).hasSize(1000);
+          marker.open();
+          loseAllShuffles(context);
+          assertThatThrownBy(rows::collectAsList).hasMessageContaining("skipped as empty");
+        });
+  }
+
+  /** Returns {@code initialCount} ids until {@code marker} opens, and then 20. */
+  private static Dataset<Long> createGrowingIds(
+      SparkSession session, int initialCount, Gate marker) {
+    return session
+        .range(0, 20, 1, 2)
+        .filter((FilterFunction<Long>) id -> id < initialCount || marker.isOpen());
+  }
+
+  /** Returns 5 ids, and then 20, from a shuffle that all plans share. */
+  private static Dataset<Integer> createGrowingRddIds(
+      SparkSession session, JavaSparkContext context, Gate marker) {
+    JavaRDD<Integer> ids = createIntegers(context, 20, 2).filter(id -> id < 5 || marker.isOpen());
+    return session.createDataset(Datasets.shuffle(ids, 2).keys().rdd(), Encoders.INT());
+  }
+
+  private static void loseAllShuffles(JavaSparkContext context) {
+    MapOutputTrackerMaster tracker = (MapOutputTrackerMaster) context.env().mapOutputTracker();
+    for (int shuffleId = context.sc().newShuffleId() - 1; shuffleId >= 0; shuffleId--) {
+      if (tracker.containsShuffle(shuffleId)) {
+        tracker.unregisterAllMapAndMergeOutput(shuffleId);
+      }
+    }
+  }
+}
