@@ -102,6 +102,14 @@ class MaintenanceIT {
   }
 
   @Test
+  void acquireFailsIfItsServerDiesBeforeTheFlush() throws Exception {
+    server.hold();
+    server.findProcess().ifPresent(Processes::kill);
+
+    runAdmin(cluster, "maintenance acquire server-1").assertFailure(1, "died before");
+  }
+
+  @Test
   void repeatedRunStartsWithTheWaveThatFailed() throws Exception {
     String lastName =
         cluster.getAdminClient().getStatus().getServersList().stream()

@@ -193,9 +193,20 @@ final class MaintenanceCommand {
       @Mixin LockTerms terms,
       @Mixin Locks locks)
       throws InterruptedException {
+    List<Integer> deadIds =
+        locks.connection.getServers(servers).stream()
+            .filter(server -> server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD)
+            .map(ServerStatus::getServerId)
+            .toList();
     AcquireLockResponse response = locks.acquire(terms.createRequest(servers));
     for (ServerStatus server : locks.confirmDrain(servers)) {
       if (server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD) {
+        if (!deadIds.contains(server.getServerId())) {
+          throw new CommandFailure(
+              EXIT_FAILED,
+              "server '%s' died before it confirmed its flush, and may still take writes; repeat the command to lock it as dead"
+                  .formatted(server.getName()));
+        }
         locks.output.printProgress(
             "Server '%s' is dead, so it has confirmed no flush; repair replaces its copies"
                 .formatted(server.getName()));

@@ -96,7 +96,11 @@ final class ServerCommand {
       @Mixin Output output) {
     connection.call(
         AdminMethods.REMOVE_SERVER,
-        RemoveServerRequest.newBuilder().setServer(server).setForce(force).build());
+        RemoveServerRequest.newBuilder()
+            .setServer(server)
+            .setServerId(connection.getServers(List.of(server)).get(0).getServerId())
+            .setForce(force)
+            .build());
     output.printResult(Map.of("removed", server), "Removed server " + server);
   }
 }

@@ -132,6 +132,7 @@ public final class MaintenanceLocks {
       if (request.getForce()) {
         removeLock(lock);
       } else {
+        checkAllServersNamed(request, lock);
         putLock(lock.toBuilder().setReleasing(true).build());
         blockingReason = advanceRelease(lock);
       }
@@ -392,6 +393,25 @@ public final class MaintenanceLocks {
               + locks.stream().map(LockRecord::getLockId).toList());
     }
     return locks.isEmpty() ? null : locks.get(0);
+  }
+
+  /** The caller may still be about to stop a server that it has not named. */
+  private void checkAllServersNamed(ReleaseLockRequest request, LockRecord lock) {
+    if (!request.getLockId().isEmpty() || lock.getReleasing()) {
+      return;
+    }
+    List<ServerRecord> namedServers = resolveServersOfOneDomain(request.getServersList());
+    List<String> otherNames =
+        listServerIds(lock).stream()
+            .map(this::getServer)
+            .filter(server -> !namedServers.contains(server))
+            .map(Membership::getName)
+            .toList();
+    if (!otherNames.isEmpty()) {
+      throw Checks.newPreconditionFailure(
+          "lock '%s' also holds %s; name all of its servers, or use --lock"
+              .formatted(lock.getLockId(), otherNames));
+    }
   }
 
   private static boolean mayRelease(ReleaseLockRequest request, LockRecord lock) {

@@ -48,7 +48,13 @@ public final class ServerAdministration {
   }
 
   public Empty removeServer(RemoveServerRequest request) {
-    ServerRecord server = membership.resolveServer(request.getServer());
+    ServerRecord server =
+        request.getServerId() == 0
+            ? membership.resolveServer(request.getServer())
+            : state.findServer(request.getServerId());
+    if (server == null) {
+      return Empty.getDefaultInstance();
+    }
     if (!request.getForce() && !server.getDead() && !isDecommissioned(server)) {
       if (isRecheckingCopies(server)) {
         throw Checks.newUnavailableFailure(

@@ -131,7 +131,12 @@ public final class UpgradeCommands {
         editUpgrade(
             "resumed", UpgradeState.UPGRADE_STATE_RUNNING, UpgradeState.UPGRADE_STATE_PAUSED);
     UpgradeStatus.Builder status = upgrade.getStatusBuilder();
+    int waveLimit = request.getMaxWaves() == 0 ? 0 : status.getWavesCount() + request.getMaxWaves();
     if (status.getState() == UpgradeState.UPGRADE_STATE_RUNNING) {
+      // A retry of this request must not raise the limit that it has set.
+      if (upgrade.getWaveLimit() == 0 || waveLimit < upgrade.getWaveLimit()) {
+        writeUpgrade(upgrade.setWaveLimit(waveLimit));
+      }
       return;
     }
     preflight.confirmSteps(status.getStepsList());
@@ -141,9 +146,7 @@ public final class UpgradeCommands {
       }
     }
     status.setState(UpgradeState.UPGRADE_STATE_RUNNING).clearPauseReason().clearFailed();
-    writeUpgrade(
-        upgrade.setWaveLimit(
-            request.getMaxWaves() == 0 ? 0 : status.getWavesCount() + request.getMaxWaves()));
+    writeUpgrade(upgrade.setWaveLimit(waveLimit));
   }
 
   /** Replaces the upgrade with one that returns every process to the last finalized version. */

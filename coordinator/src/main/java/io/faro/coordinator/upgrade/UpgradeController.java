@@ -142,6 +142,9 @@ public final class UpgradeController {
         step.setState(StepState.STEP_STATE_PENDING)
             .clearDrainedIncarnation()
             .clearEarlierOrderPending();
+      } else if (timedOut && server.getDead() && step.getEarlierOrderPending()) {
+        // It failed before the rollback, and its supervisor asks for the version at its next start.
+        step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it is dead");
       } else {
         editor.applyVerificationResult(step, verifyServer(step, server), timedOut);
       }

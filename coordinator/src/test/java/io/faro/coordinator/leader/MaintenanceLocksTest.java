@@ -10,6 +10,7 @@ import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
+import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.WriteRefusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -215,6 +216,34 @@ class MaintenanceLocksTest {
         ReleaseLockRequest.newBuilder().addServers("s1").setOwnerId(1).build();
     cluster.call(leader -> leader.locks.releaseLock(release));
     assertThat(cluster.getStatus().getLocks(0).getReleasing()).isFalse();
+  }
+
+  @Test
+  void releaseMustNameEveryServerOfItsLock() {
+    acquire("s1", "s21");
+
+    assertThatThrownBy(() -> release("s1")).hasMessageContaining("also holds [s21]");
+    assertThat(cluster.getStatus().getLocks(0).getReleasing()).isFalse();
+  }
+
+  @Test
+  void retriedRemovalLeavesTheSuccessorOfItsServer() {
+    RemoveServerRequest removal =
+        RemoveServerRequest.newBuilder()
+            .setServer(server.name)
+            .setServerId(server.serverId)
+            .setForce(true)
+            .build();
+    server.crash();
+    cluster.call(leader -> leader.serverAdministration.removeServer(removal));
+    server.serverId = 0;
+    server.start();
+    cluster.runSeconds(5);
+
+    cluster.call(leader -> leader.serverAdministration.removeServer(removal));
+
+    assertThat(cluster.getStatus().getServersList())
+        .anyMatch(status -> status.getName().equals(server.name));
   }
 
   @Test

@@ -218,6 +218,36 @@ class UpgradeTest {
     assertThat(cluster.group.restarts).isEmpty();
   }
 
+  @Test
+  void rollbackSkipsAFailedServerThatStaysDead() {
+    runUpgrade(newRequest("2").setMaxWaves(1));
+    FakeServer deadServer = cluster.servers.get(1);
+    deadServer.restartDelay = Duration.ofDays(1);
+    assertFailed(resumeUpgrade(), "server 's2' has not returned after 300 s");
+    cluster.runSeconds(30);
+
+    runCommand(UpgradeCommands::rollBackUpgrade);
+
+    assertThat(waitWhileRunning().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
+    assertThat(cluster.servers.get(0).version).isEqualTo("1");
+  }
+
+  @Test
+  void resumeChangesTheWaveLimitOfARunningUpgrade() {
+    runCommand(commands -> commands.startUpgrade(newRequest("2").build()));
+    ResumeUpgradeRequest oneWave = ResumeUpgradeRequest.newBuilder().setMaxWaves(1).build();
+    runCommand(commands -> commands.resumeUpgrade(oneWave));
+    assertThat(waitWhileRunning().getWavesCount()).isEqualTo(2);
+
+    runCommand(commands -> commands.resumeUpgrade(oneWave));
+    // A retry of the request, after its wave has started.
+    runCommand(commands -> commands.resumeUpgrade(oneWave));
+    assertThat(waitWhileRunning().getWavesCount()).isEqualTo(3);
+
+    runCommand(commands -> commands.resumeUpgrade(oneWave));
+    assertThat(resumeUpgrade().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
+  }
+
   @Property(tries = 40, seed = "1")
   void rollbackAtAnyMomentRestoresEveryVersion(@ForAll long seed) {
     cluster = new FakeCluster(3, seed);
