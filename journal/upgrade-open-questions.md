@@ -10,13 +10,13 @@ That costs a `resume` and loses nothing. The same holds if a leader of 0.2.1 rec
 ## A version that has served is left only with the coordinators' consent
 
 The manual of 0.2.0 promised both that three crashes on trial return to the previous version, and that a rollback or `finalize` lasts. Both cannot hold: after `finalize`, the previous version may not read the disks.
-A supervisor cannot know of a `finalize` without asking, so the second promise wins. A version that never served still falls back at once.
+A supervisor cannot know of a `finalize` without asking, so the second promise wins. A version that never served still falls back without asking.
 
 ## Contradictions in the manual
 
 | Statements | Decision |
 |---|---|
-| No job fails in an upgrade, but Java jobs failed on 400 servers | That was [a bug](bug-open-files.md). The figures stay, as those of 0.2.0. |
+| No job fails in an upgrade, but Java jobs failed on 400 servers | That was [a bug](bug-open-files-collapse.md). The figures stay, as those of 0.2.0. |
 | No restart after exit code 2, but a supervisor retries | A supervisor that already runs must retry, or a corrected file or a rollback would not reach the node. `server.md` says so. |
 | A group splits under two conditions, or three | The comparison measured a build without the third. It says so. |
 | Java 17 or later, or 17 to 25 | Nodes and commands need 17 to 25. The plugin runs in Spark's JVM. |
