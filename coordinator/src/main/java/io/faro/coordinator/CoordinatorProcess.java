@@ -90,11 +90,12 @@ public final class CoordinatorProcess {
               configuration.get(CoordinatorOptions.DATA_DIR),
               getAdvertisedAddress(configuration));
       return ("Recovered cluster %s with %d servers and %d applications. Start this coordinator."
-              + " Erase the data directory of every other coordinator before it starts; it then rejoins.")
+              + " Erase the data directory of every other coordinator before it starts. The members are %s; use 'faro coordinator add' for any other.")
           .formatted(
               state.getCluster().getClusterId(),
               state.getServers().size(),
-              state.getApplications().size());
+              state.getApplications().size(),
+              String.join(", ", state.getCluster().getCoordinatorAddressesList()));
     }
   }
 

@@ -5,6 +5,7 @@ import io.faro.cli.output.StatusText;
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.coordinator.CoordinatorProcess;
 import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.coordinator.membership.GroupAdministration;
 import io.faro.core.config.Configuration;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.CoordinatorList;
@@ -78,7 +79,15 @@ final class CoordinatorCommand {
           String address,
       @Mixin Connection connection,
       @Mixin Output output) {
-    changeGroup(AdminMethods.TRANSFER_LEADER, address, connection, output);
+    String targetAddress = address;
+    if (address.isEmpty()) {
+      // Only a request that names its target waits for the transfer.
+      CoordinatorList list =
+          connection.call(AdminMethods.TRANSFER_LEADER, CoordinatorRequest.getDefaultInstance());
+      targetAddress =
+          GroupAdministration.findFollower(list.getCoordinatorsList()).orElseThrow().getAddress();
+    }
+    changeGroup(AdminMethods.TRANSFER_LEADER, targetAddress, connection, output);
   }
 
   @Command(

@@ -183,12 +183,25 @@ public final class StatusText {
           application.getExternalId(),
           application.getUser(),
           formatApplicationState(application),
-          Display.formatTime(application.getStartEpochMillis()),
+          formatStartTime(application),
           formatBytes(application.getStoredBytes()),
           application.getName());
     }
     int omittedCount = list.getTotalCount() - list.getApplicationsCount();
     return table + (omittedCount > 0 ? "\n" + omittedCount + " more; see --limit" : "");
+  }
+
+  /** A recovered application has neither a start time nor a durability. */
+  private static String formatStartTime(ApplicationStatus application) {
+    long startMillis = application.getStartEpochMillis();
+    return startMillis == 0 ? "unknown" : Display.formatTime(startMillis);
+  }
+
+  private static String formatDurability(ApplicationStatus application) {
+    if (application.getStartEpochMillis() == 0) {
+      return "unknown";
+    }
+    return application.getDiskDurability() ? "disk" : "replicated";
   }
 
   public static String formatApplication(ApplicationStatus application) {
@@ -199,8 +212,8 @@ public final class StatusText {
             .addRow("User", application.getUser())
             .addRow("Engine id", application.getExternalId())
             .addRow("State", formatApplicationState(application))
-            .addRow("Durability", application.getDiskDurability() ? "disk" : "replicated")
-            .addRow("Started", Display.formatTime(application.getStartEpochMillis()))
+            .addRow("Durability", formatDurability(application))
+            .addRow("Started", formatStartTime(application))
             .addRow("Ended", endMillis == 0 ? "" : Display.formatTime(endMillis))
             .addRow("Stored", formatBytes(application.getStoredBytes()))
             .addRow("Peak stored", formatBytes(application.getPeakStoredBytes()))

@@ -114,6 +114,7 @@ public final class Applications {
         addApplication(
             applicationId,
             requestDigest,
+            clock.getEpochMillis(),
             RegisterApplicationRequest.newBuilder()
                 .setName(Checks.sanitize(request.getName()))
                 .setUser(Checks.sanitize(request.getUser()))
@@ -316,6 +317,7 @@ public final class Applications {
   /**
    * Returns a running application, or null if the log has committed its end. An id that lost log
    * entries may have issued is added with a new lease, so that missing information deletes nothing.
+   * Its start time is unknown, and upgrades must assume that its shuffles have one copy.
    */
   private @Nullable ApplicationActivity findOrAdopt(long applicationId) {
     ApplicationActivity application = runningById.get(applicationId);
@@ -332,7 +334,8 @@ public final class Applications {
         addApplication(
             applicationId,
             ByteString.EMPTY,
-            RegisterApplicationRequest.newBuilder().setName("(recovered)"));
+            /* startEpochMillis= */ 0,
+            RegisterApplicationRequest.newBuilder().setName("(recovered)").setDiskDurability(true));
     // One inventory can name more applications than a log entry holds.
     writer.commit();
     return application;
@@ -341,13 +344,14 @@ public final class Applications {
   private ApplicationActivity addApplication(
       long applicationId,
       ByteString requestDigest,
+      long startEpochMillis,
       RegisterApplicationRequest.Builder registration) {
     ApplicationRecord record =
         ApplicationRecord.newBuilder()
             .setApplicationId(applicationId)
             .setRegistration(registration)
             .setRequestDigest(requestDigest)
-            .setStartEpochMillis(clock.getEpochMillis())
+            .setStartEpochMillis(startEpochMillis)
             .build();
     writer.write(Change.newBuilder().setPutApplication(record));
     return trackApplication(record);

@@ -40,7 +40,9 @@ final class SummaryLog {
           status.getExternalId(),
           status.getUser(),
           Display.formatEnum(status.getState()),
-          Display.formatMillis(status.getEndEpochMillis() - status.getStartEpochMillis()),
+          status.getStartEpochMillis() == 0
+              ? "an unknown time"
+              : Display.formatMillis(status.getEndEpochMillis() - status.getStartEpochMillis()),
           Display.formatBytes(status.getPeakStoredBytes()),
           Display.formatMillis(waits.getPushMillis()),
           Display.formatMillis(waits.getFlowControlMillis()),

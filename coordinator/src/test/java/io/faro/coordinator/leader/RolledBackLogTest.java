@@ -65,6 +65,17 @@ class RolledBackLogTest {
   }
 
   @Test
+  void adoptedApplicationHasNoStartTimeAndSpacesWaves() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    long lostId = register("lost");
+    restore(backup);
+    reportApplications(List.of(lostId));
+
+    assertThat(cluster.getStatus().getLargestApplications(0).getStartEpochMillis()).isZero();
+    assertThat(cluster.<Boolean>call(leader -> leader.applications.hasDiskDurability())).isTrue();
+  }
+
+  @Test
   void unknownRangesBeyondTheMaximumExpireLikeLeases() {
     StateSnapshot backup = cluster.log.getCommittedState();
     long firstId = register("lost");

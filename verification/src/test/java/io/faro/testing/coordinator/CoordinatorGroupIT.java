@@ -12,6 +12,7 @@ import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.coordinator.CoordinatorProcess;
 import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.core.Address;
 import io.faro.core.LocalFiles;
 import io.faro.core.config.Configuration;
 import io.faro.testing.harness.Nodes;
@@ -27,6 +28,7 @@ import io.faro.transport.proto.CoordinatorRequest;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.ListApplicationsRequest;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.rpc.RpcException;
@@ -243,9 +245,7 @@ class CoordinatorGroupIT {
   @Test
   void coordinatorWhoseDiskHangsExitsAndCatchesUp() throws Exception {
     LocalNode faulty = firstFollower;
-    // Opening a named pipe blocks, and Ratis writes each new term to this file.
-    Path pipe = findFile(faulty, "raft-meta").resolveSibling("raft-meta.tmp");
-    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Path pipe = blockTermWrites(faulty);
     Nodes.kill(leader);
     await().atMost(TIMEOUT.multipliedBy(2)).until(() -> faulty.getStartCount() > 1);
     Nodes.killAndHold(faulty);
@@ -254,6 +254,47 @@ class CoordinatorGroupIT {
 
     waitForGroup(3);
     assertNoApplicationIsLost();
+  }
+
+  @Test
+  void followerThatDoesNotAdvanceIsNotReady() throws Exception {
+    blockTermWrites(firstFollower);
+    transferLeadership(secondFollower);
+
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptionsInstanceOf(RpcException.class)
+        .until(
+            () -> {
+              registerApplication();
+              return findNodes(
+                      admin.getStatus().getCoordinatorsList(),
+                      CoordinatorState.COORDINATOR_STATE_CATCHING_UP)
+                  .contains(firstFollower);
+            });
+    assertThat(firstFollower.getStartCount()).isOne();
+  }
+
+  @Test
+  void leadershipMovesToTheOnlyCoordinatorThatAServerReaches() {
+    Credential credential =
+        KeyRing.load(cluster.getDirectory().getClusterKeyFile()).issue(Principal.of(Role.CLUSTER));
+    Address address = firstFollower.getAddress();
+    try (AdminClient server =
+        new AdminClient(List.of(address), () -> credential, Tls.DISABLED, TIMEOUT)) {
+      // Only a leader checks whether the server is registered.
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(
+                          () ->
+                              server.callNode(
+                                  address,
+                                  Methods.HEARTBEAT,
+                                  HeartbeatRequest.getDefaultInstance()))
+                      .hasMessageContaining("is not registered"));
+    }
   }
 
   @Test
@@ -274,7 +315,15 @@ class CoordinatorGroupIT {
     waitForRefusal(survivor, "waits for a leader");
     Nodes.killAndHold(survivor);
 
-    assertThat(recover(survivor)).contains("10 applications");
+    assertThat(recover(survivor))
+        .contains("10 applications", firstFollower.getAddress().toString());
+  }
+
+  /** Opening a named pipe blocks, and Ratis writes each new term to the returned one. */
+  private static Path blockTermWrites(LocalNode node) throws Exception {
+    Path pipe = findFile(node, "raft-meta").resolveSibling("raft-meta.tmp");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    return pipe;
   }
 
   private Credential issueCredential() {
