@@ -7,6 +7,7 @@ import io.faro.core.runtime.Futures;
 import io.faro.server.drain.DrainController;
 import io.faro.server.drain.DrainController.State;
 import io.faro.server.membership.MembershipCheck;
+import io.faro.server.membership.SuspectProbe;
 import io.faro.server.metrics.Counter;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;
@@ -38,6 +39,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   private final DrainController drain;
   private final CompletableFuture<Void> ready;
   private final MembershipCheck membership;
+  private final SuspectProbe suspectProbe;
   private final RemovalExit removalExit;
   private double fleetDirtyFraction;
   private int fleetSampleAge = MAX_FLEET_SAMPLE_AGE;
@@ -71,6 +73,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             state.getIdentity().serverId(),
             address,
             this);
+    this.suspectProbe = new SuspectProbe(state.loop, state.forwardConnections);
     this.removalExit = new RemovalExit(state, drain, mapSource);
     this.standbyReleaseDue = state.store.getRecoveryResult().restoredBuffer();
   }
@@ -101,6 +104,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     ServerIdentity assigned = new ServerIdentity(response.getClusterId(), response.getServerId());
     LOG.info(
         "Registered with server id {} of cluster {}", assigned.serverId(), assigned.clusterId());
+    state.setRegistered();
     if (assigned.equals(state.getIdentity())) {
       membership.recordRegistration(assigned.serverId());
       return CompletableFuture.completedFuture(null);
@@ -141,6 +145,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
                     .max()
                     .orElse(0))
             .addAllMountPoints(listMountPoints())
+            .addAllUnreachableServerIds(suspectProbe.listUnreachableIds())
             .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
@@ -158,11 +163,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
     state.storeEvents.markReported(request.getLossCount());
-    if (response.getRecordsResumeCount()) {
-      state.stopToken.markReported(request.getResumeCount());
-    } else {
-      state.stopToken.restoreReported();
-    }
+    state.stopToken.markReported(request.getResumeCount(), response.getRecordsResumeCount());
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
     ClusterMap map =
@@ -173,6 +174,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     }
     state.handlers.confirmClusterMap();
     membership.recordHeartbeat(state.getClusterMap());
+    suspectProbe.probeSuspects(response.getSuspectServerIdsList(), state.getClusterMap());
     state.setSilentServerIds(response.getSilentServerIdsList());
     state.handlers.setCoordinatorAddresses(response.getCoordinatorAddressesList());
     if (standbyReleaseDue) {

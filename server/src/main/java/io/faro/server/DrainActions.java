@@ -21,6 +21,7 @@ final class DrainActions implements DrainController.Actions {
   private final LastRepairedMapFile mapFile;
   private final Supplier<CompletableFuture<Void>> heartbeatSender;
   private final Runnable onExit;
+  private long checkpointToken;
 
   DrainActions(
       ServerComponents state,
@@ -40,8 +41,9 @@ final class DrainActions implements DrainController.Actions {
   }
 
   @Override
-  public CompletableFuture<Void> flush() {
-    long stopToken = state.stopToken.use();
+  public CompletableFuture<Void> flush(boolean exiting) {
+    long stopToken = state.stopToken.use(exiting);
+    checkpointToken = stopToken;
     return limitWait(state.handlers.pushes.getIdleFuture(), ADMITTED_PUSH_TIMEOUT)
         .thenCompose(ignored -> state.store.stop(stopToken));
   }
@@ -79,15 +81,19 @@ final class DrainActions implements DrainController.Actions {
     limitWait(heartbeatSender.get(), LAST_HEARTBEAT_TIMEOUT)
         .thenCompose(ignored -> saved)
         .thenCompose(ignored -> responsesSent)
-        .thenCompose(ignored -> recordUnreportedLoss())
+        .thenCompose(ignored -> updateCheckpoint())
         .whenCompleteAsync((ignored, failure) -> onExit.run(), state.loop);
   }
 
-  /** Replaces the clean checkpoint, so that the next registration starts the repair. */
-  private CompletableFuture<Void> recordUnreportedLoss() {
-    return state.storeEvents.isEveryLossReported()
+  /**
+   * After an unreported loss it names no token, so that the next registration starts the repair.
+   */
+  private CompletableFuture<Void> updateCheckpoint() {
+    long stopToken =
+        state.storeEvents.isEveryLossReported() ? state.stopToken.get() : StopToken.NONE;
+    return stopToken == checkpointToken
         ? CompletableFuture.completedFuture(null)
-        : state.store.stop(0);
+        : state.store.stop(stopToken);
   }
 
   private CompletableFuture<Void> saveLastRepairedMap() {

@@ -27,6 +27,8 @@ final class RemovalExit {
   private boolean mapRequested;
   private long minPendingBytes = Long.MAX_VALUE;
   private long repairedBytes;
+  private long checkedLossCount;
+  private CompletableFuture<Void> recheckStart = CompletableFuture.completedFuture(null);
   private Duration stallTime = Duration.ZERO;
 
   /** {@code mapSource} gives the leader's map, or the empty map if the server has that one. */
@@ -41,8 +43,9 @@ final class RemovalExit {
 
   /** Call it before the membership state changes. */
   void start() {
+    checkedLossCount = state.storeEvents.getReportedLossCount();
     // A finished decommission needs no second check.
-    drain.setExitBlocked(!state.isEvacuated());
+    drain.setExitBlocked(!isCopyFinished());
     drain.requestExit();
     pollProgress();
   }
@@ -51,17 +54,32 @@ final class RemovalExit {
     if (!drain.isExitBlocked()) {
       return;
     }
-    if (state.isEvacuated()) {
+    if (isCopyFinished()) {
       drain.setExitBlocked(false);
     } else if ((mapCurrent && state.getClusterMap().getMembers().isEmpty()) || isStalled()) {
       LOG.error(
-          "No member has taken the blocks of up to {} bytes. Start this server again to retry, before you erase its data directories",
-          state.getRepairProgress().pendingBytes());
+          "No member has taken the blocks of up to {} bytes{}. Start this server again to retry, before you erase its data directories",
+          state.getRepairProgress().pendingBytes(),
+          state.store.mayHideBlocks() ? ", nor those on its unavailable disks" : "");
       drain.setExitBlocked(false);
     } else {
       refreshMap();
       state.loop.schedule(POLL_INTERVAL, this::pollProgress);
     }
+  }
+
+  private boolean isCopyFinished() {
+    // Read before the loss count, which rises when hidden blocks return.
+    if (state.store.mayHideBlocks()) {
+      return false;
+    }
+    long lossCount = state.storeEvents.getLossCount();
+    if (lossCount != checkedLossCount) {
+      // No leader raises the repair epoch of a removed server.
+      checkedLossCount = lossCount;
+      recheckStart = state.repair.recheckGroups();
+    }
+    return recheckStart.isDone() && state.isEvacuated();
   }
 
   private boolean isStalled() {

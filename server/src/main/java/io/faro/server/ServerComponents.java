@@ -158,6 +158,15 @@ final class ServerComponents {
     cacheHandoff.setDraining(newState != State.RUNNING);
   }
 
+  /** A leader has accepted this process's registration. */
+  void setRegistered() {
+    handlers.phase.setRegistered();
+    repair.setRegistered();
+    if (handlers.phase.acceptsPushes()) {
+      rpcServer.broadcast(Methods.PHASE_CHANGED, handlers.phase.toNotice());
+    }
+  }
+
   void setMembership(MembershipCheck.State newMembership) {
     membership = newMembership;
     boolean isolationChanged =

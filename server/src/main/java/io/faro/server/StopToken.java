@@ -2,25 +2,36 @@ package io.faro.server;
 
 /**
  * What the checkpoint of a planned stop names: the incarnation plus the number of its earlier
- * drains that it resumed from. The coordinators accept only the last one as complete. Confined to
- * the control loop.
+ * drains that it resumed from. The coordinators accept only the last one as complete. A leader
+ * before 0.2.1 accepts the incarnation alone, so under it only the checkpoint of the exit names a
+ * token. Confined to the control loop.
  */
 final class StopToken {
+  /** Names no planned stop, so that the next start is that after a crash. */
+  static final long NONE = 0;
+
   private final long incarnation;
   private long resumeCount;
   private long reportedCount;
+  private boolean leaderCountsResumes;
   private boolean used;
 
   StopToken(long incarnation) {
     this.incarnation = incarnation;
   }
 
+  /** Returns the token of an exit. */
   long get() {
-    return incarnation + resumeCount;
+    return leaderCountsResumes ? incarnation + resumeCount : incarnation;
   }
 
-  /** Returns the token for a checkpoint. */
-  long use() {
+  /**
+   * Returns the token for a checkpoint, from which the process may resume unless {@code exiting}.
+   */
+  long use(boolean exiting) {
+    if (!exiting && !leaderCountsResumes) {
+      return NONE;
+    }
     used = true;
     return get();
   }
@@ -35,18 +46,13 @@ final class StopToken {
     return resumeCount;
   }
 
-  void markReported(long count) {
+  /** A leader has answered a heartbeat with {@code count}, which it has {@code recorded} or not. */
+  void markReported(long count, boolean recorded) {
     reportedCount = count;
+    leaderCountsResumes = recorded;
   }
 
-  /** Takes back a revocation, because a leader before 0.2.1 would accept no other token. */
-  void restoreReported() {
-    if (!used) {
-      resumeCount = reportedCount;
-    }
-  }
-
-  /** Returns whether the coordinators expect the current token. */
+  /** Returns whether a leader has been told of the current token. */
   boolean isReported() {
     return reportedCount == resumeCount;
   }

@@ -38,6 +38,11 @@ final class StoreEvents implements BlockStore.Listener {
   }
 
   /** Call it on the loop. */
+  long getReportedLossCount() {
+    return reportedLossCount;
+  }
+
+  /** Call it on the loop. */
   boolean isEveryLossReported() {
     return lossCount.get() == reportedLossCount;
   }

@@ -2,6 +2,7 @@ package io.faro.server;
 
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.FormerMember;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.Methods;
@@ -19,7 +20,9 @@ import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcServer;
 import io.faro.transport.rpc.RpcService;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -29,6 +32,7 @@ final class FakeCoordinator implements AutoCloseable {
   private final Map<Integer, RegisterServerRequest> registrations = new HashMap<>();
   private final Map<Integer, HeartbeatRequest> heartbeats = new HashMap<>();
   private final Map<Integer, HeartbeatResponse> orders = new HashMap<>();
+  private final List<FormerMember> formerMembers = new ArrayList<>();
   private final RpcServer server;
   private final Address address;
   private long mapVersion;
@@ -73,6 +77,12 @@ final class FakeCoordinator implements AutoCloseable {
     putMember(
         new Member(
             serverId, member.address(), serverId, rackHash, member.status(), member.repairEpoch()));
+  }
+
+  /** Records that {@code serverId} was replaced before {@code nextApplicationId} was issued. */
+  synchronized void addFormerMember(int serverId, long nextApplicationId) {
+    formerMembers.add(new FormerMember(members.get(serverId), mapVersion + 1, nextApplicationId));
+    raiseRepairEpoch(serverId);
   }
 
   synchronized void remove(int serverId) {
@@ -165,7 +175,9 @@ final class FakeCoordinator implements AutoCloseable {
         orders.getOrDefault(serverId, HeartbeatResponse.getDefaultInstance()).toBuilder()
             .setMemberList(
                 ProtoConversions.encodeClusterMap(
-                    mapWithheld ? ClusterMap.EMPTY : new ClusterMap(mapVersion, members.values())))
+                    mapWithheld
+                        ? ClusterMap.EMPTY
+                        : new ClusterMap(mapVersion, 0, members.values(), formerMembers)))
             .setSendInventory(true)
             .build());
   }

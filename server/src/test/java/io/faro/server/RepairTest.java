@@ -187,6 +187,18 @@ class RepairTest extends ClusterFixture {
   }
 
   @Test
+  void writeWithoutAFailureHashIsCheckedIfItsApplicationKnewAReplacedServer() {
+    cluster.startServers(2);
+    coordinator.addFormerMember(2, TestCluster.APPLICATION_ID + 1);
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+
+    cluster.connect(1).push(REPLICATED_GROUP, 1);
+
+    TestClient successor = cluster.connect(2);
+    waitUntil(() -> successor.readAttempts().contains(1L));
+  }
+
+  @Test
   void writeWithoutAFailureHashIsCheckedWhileAWatchedServerIsDead() {
     cluster.startServers(4);
     markDead(4);

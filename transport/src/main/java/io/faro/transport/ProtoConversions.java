@@ -5,8 +5,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.FormerMember;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
+import io.faro.transport.proto.FormerMemberEntry;
 import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.MemberList;
 import io.faro.transport.proto.MemberStatus;
@@ -66,19 +68,27 @@ public final class ProtoConversions {
         MemberList.newBuilder()
             .setVersion(clusterMap.getVersion())
             .setRecoveryVersion(clusterMap.getRecoveryVersion());
-    for (Member member : clusterMap.getMembers()) {
-      list.addMembers(
-          MemberEntry.newBuilder()
-              .setServerId(member.serverId())
-              .setAddress(member.address().toString())
-              .setIpAddress(member.address().ipAddress())
-              .setDomain(member.domain())
-              .setRackHash(member.rackHash())
-              .setName(member.name())
-              .setStatus(toProto(member.status()))
-              .setRepairEpoch(member.repairEpoch()));
+    clusterMap.getMembers().forEach(member -> list.addMembers(toEntry(member)));
+    for (FormerMember former : clusterMap.getFormerMembers()) {
+      list.addFormerMembers(
+          FormerMemberEntry.newBuilder()
+              .setMember(toEntry(former.member()))
+              .setMapVersion(former.mapVersion())
+              .setNextApplicationId(former.nextApplicationId()));
     }
     return list.build().toByteString();
+  }
+
+  private static MemberEntry.Builder toEntry(Member member) {
+    return MemberEntry.newBuilder()
+        .setServerId(member.serverId())
+        .setAddress(member.address().toString())
+        .setIpAddress(member.address().ipAddress())
+        .setDomain(member.domain())
+        .setRackHash(member.rackHash())
+        .setName(member.name())
+        .setStatus(toProto(member.status()))
+        .setRepairEpoch(member.repairEpoch());
   }
 
   /** Decodes a {@code member_list} field. Empty input gives a map of version 0. */
@@ -105,7 +115,18 @@ public final class ProtoConversions {
       current.getMembers().forEach(member -> membersById.put(member.serverId(), member));
     }
     list.getMembersList().forEach(entry -> membersById.put(entry.getServerId(), toMember(entry)));
-    return new ClusterMap(list.getVersion(), list.getRecoveryVersion(), membersById.values());
+    return new ClusterMap(
+        list.getVersion(),
+        list.getRecoveryVersion(),
+        membersById.values(),
+        list.getFormerMembersList().stream()
+            .map(
+                entry ->
+                    new FormerMember(
+                        toMember(entry.getMember()),
+                        entry.getMapVersion(),
+                        entry.getNextApplicationId()))
+            .toList());
   }
 
   private static MemberList parseMemberList(ByteString memberList) {

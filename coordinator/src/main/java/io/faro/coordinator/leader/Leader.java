@@ -159,6 +159,7 @@ final class Leader {
             upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
         .setRecordsResumeCount(true)
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
+        .addAllSuspectServerIds(membership.listSuspectIds(request.getServerId()))
         .addAllSilentServerIds(membership.getSilentServerIds())
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
         .addAllCoordinatorAddresses(group.listVoterAddresses())

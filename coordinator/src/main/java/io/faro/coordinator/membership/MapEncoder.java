@@ -62,7 +62,8 @@ public final class MapEncoder {
     MemberList.Builder list =
         MemberList.newBuilder()
             .setVersion(version)
-            .setRecoveryVersion(state.getCluster().getRecoveryMapVersion());
+            .setRecoveryVersion(state.getCluster().getRecoveryMapVersion())
+            .addAllFormerMembers(state.getCluster().getFormerMembersList());
     if (acceptsDelta && knownVersion > 0 && knownVersion >= minBaseVersion) {
       return list.setBaseVersion(knownVersion)
           .addAllMembers(changesByVersion.tailMap(knownVersion, false).values())

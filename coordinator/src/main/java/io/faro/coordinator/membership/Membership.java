@@ -14,6 +14,7 @@ import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Address;
 import io.faro.core.Limits;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.FormerMemberEntry;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.MemberStatus;
@@ -38,6 +39,9 @@ public final class Membership {
   private static final int MAX_SERVERS = 10_000;
   private static final int MAX_SERVER_ID = 1_000_000;
 
+  /** More than a rack, and about 3 KB of each shuffle handle. */
+  private static final int MAX_FORMER_MEMBERS = 48;
+
   /**
    * A new leader waits one dead timeout for this many missing servers, up to the maximum factor.
    */
@@ -60,6 +64,7 @@ public final class Membership {
   private final StateWriter writer;
   private final ClusterState state;
   private final Map<Integer, ServerActivity> activitiesById = new LinkedHashMap<>();
+  private final SuspectWitnesses witnesses = new SuspectWitnesses();
   private List<Integer> silentServerIds = List.of();
   private boolean broadcastDue;
   private boolean racksUpdated;
@@ -193,12 +198,18 @@ public final class Membership {
     long nowMillis = clock.getMillis();
     if (isMostOfFleetSilent()) {
       lastIsolatedMillis = nowMillis;
-    } else if (nowMillis - lastIsolatedMillis > settings.deadTimeout().toMillis()) {
-      long reconnectionMillis = computeReconnectionTimeoutMillis();
-      for (ServerRecord server : List.copyOf(state.getServers())) {
-        if (!server.getDead() && isOverdue(server, reconnectionMillis)) {
-          putServer(server.toBuilder().setDead(true));
-        }
+    }
+    boolean isolated = nowMillis - lastIsolatedMillis <= settings.deadTimeout().toMillis();
+    long reconnectionMillis = computeReconnectionTimeoutMillis();
+    updateWitnesses();
+    for (ServerRecord server : List.copyOf(state.getServers())) {
+      // While others still arrive, the server may be in this leader's backlog of connections.
+      boolean awaited =
+          isReconnecting(server) && nowMillis - lastReconnectionMillis <= reconnectionMillis;
+      if (!server.getDead()
+          && isOverdue(server)
+          && ((!isolated && !awaited) || witnesses.isUnreachable(getId(server)))) {
+        putServer(server.toBuilder().setDead(true));
       }
     }
     updateSilentServers();
@@ -210,7 +221,7 @@ public final class Membership {
 
   /**
    * Returns whether more than half of the active servers have been silent for half of the dead
-   * timeout. The likely cause is then the leader's own network, so silence proves nothing.
+   * timeout. The cause may then be the leader's own network, so silence alone proves nothing.
    */
   private boolean isMostOfFleetSilent() {
     int activeCount = 0;
@@ -218,10 +229,32 @@ public final class Membership {
     for (ServerRecord server : state.getServers()) {
       if (server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
         activeCount++;
-        silentCount += getSilenceMillis(server) > settings.deadTimeout().toMillis() / 2 ? 1 : 0;
+        silentCount += isSuspect(server) ? 1 : 0;
       }
     }
     return silentCount > 1 && silentCount * 2 > activeCount;
+  }
+
+  private boolean isSuspect(ServerRecord server) {
+    return getSilenceMillis(server) > settings.deadTimeout().toMillis() / 2;
+  }
+
+  private void updateWitnesses() {
+    List<ServerRecord> servers =
+        state.getServers().stream()
+            .filter(server -> !server.getDead() && !server.getDrained())
+            .toList();
+    witnesses.update(
+        servers.stream().filter(this::isSuspect).map(Membership::getId).toList(),
+        servers.stream()
+            .filter(server -> isLive(server) && !isSuspect(server))
+            .map(server -> getActivity(server).getHeartbeat())
+            .toList());
+  }
+
+  /** Returns the silent servers that the server {@code witnessId} should try to reach. */
+  public List<Integer> listSuspectIds(int witnessId) {
+    return witnesses.listSuspectIds(witnessId);
   }
 
   /**
@@ -273,15 +306,30 @@ public final class Membership {
     LOG.info("Server {} is removed", getName(server));
     writer.write(Change.newBuilder().setRemoveServer(getId(server)));
     ClusterRecord.Builder cluster = state.getCluster().toBuilder();
-    ServerRecord namesake = findServerByDecimalId(getName(server));
-    if (namesake != null) {
-      cluster.addAmbiguousServerIds(getId(namesake));
+    int namesakeId = parseDecimalId(getName(server));
+    if (namesakeId != 0 && !cluster.getAmbiguousServerIdsList().contains(namesakeId)) {
+      cluster.addAmbiguousServerIds(namesakeId);
     }
     writer.writeCluster(cluster.addRemovedServerIds(getId(server)));
+    recordFormerMember(server);
     advanceMapVersion(true);
     mapEncoder.resetChanges();
     activitiesById.remove(getId(server));
     updateRacks();
+  }
+
+  /** Call it just before the map version advances, which excludes {@code server}'s process. */
+  private void recordFormerMember(ServerRecord server) {
+    ClusterRecord.Builder cluster = state.getCluster().toBuilder();
+    cluster.addFormerMembers(
+        FormerMemberEntry.newBuilder()
+            .setMember(MapEncoder.toEntry(server))
+            .setMapVersion(cluster.getMapVersion() + 1)
+            .setNextApplicationId(cluster.getNextApplicationId()));
+    if (cluster.getFormerMembersCount() > MAX_FORMER_MEMBERS) {
+      cluster.removeFormerMembers(0);
+    }
+    writer.writeCluster(cluster);
   }
 
   /** Returns the lock entry that names the current incarnation of {@code server}, if any. */
@@ -359,17 +407,12 @@ public final class Membership {
         && reconnectingServerIds.contains(getId(server));
   }
 
-  private boolean isOverdue(ServerRecord server, long reconnectionMillis) {
+  private boolean isOverdue(ServerRecord server) {
     long silenceMillis = getSilenceMillis(server);
 
     boolean locked = findDrainTarget(server) != null;
     if (server.getDrained()) {
       return !locked && silenceMillis > settings.restartTimeout().toMillis();
-    }
-    if (isReconnecting(server)
-        && clock.getMillis() - lastReconnectionMillis <= reconnectionMillis) {
-      // While others still arrive, the server may be in this leader's backlog of connections.
-      return false;
     }
     // A locked server that this leader never heard may have drained during the failover.
     return silenceMillis > settings.deadTimeout().toMillis()
@@ -384,10 +427,15 @@ public final class Membership {
   }
 
   private @Nullable ServerRecord findServerByDecimalId(String text) {
-    int serverId = text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
+    int serverId = parseDecimalId(text);
     return state.getCluster().getAmbiguousServerIdsList().contains(serverId)
         ? null
         : state.findServer(serverId);
+  }
+
+  /** Returns 0, which is no server's id, unless {@code text} is a decimal number. */
+  private static int parseDecimalId(String text) {
+    return text.matches("\\d{1,9}") ? Integer.parseInt(text) : 0;
   }
 
   private void checkIdentity(RegisterServerRequest request, @Nullable ServerRecord sameName) {
@@ -496,7 +544,10 @@ public final class Membership {
       ServerRecord server, RegisterServerRequest request, String address) {
     boolean unheard =
         !getActivity(server).hasHeartbeat() && !reconnectingServerIds.contains(getId(server));
-    SuccessionCheck.checkSuccession(server, request, mayBeServing(server), unheard);
+    boolean replaced =
+        SuccessionCheck.hasReplacedDirectories(
+            server, request, state.getCluster().getFormerMembersList());
+    SuccessionCheck.checkSuccession(server, request, replaced, mayBeServing(server), unheard);
     long lastIncarnation = server.getRegistration().getIncarnation();
     long stopToken = lastIncarnation + server.getRegistration().getResumeCount();
     ServerRecord.Builder updated =
@@ -510,8 +561,11 @@ public final class Membership {
     updated.getMemberBuilder().setAddress(address);
     if (!updated.getCleanStart()) {
       raiseRepairEpoch(updated);
-      if (SuccessionCheck.changesDirectories(server, request)) {
+      if (request.getServerId() == 0 || replaced) {
         updated.setReplacementMapVersion(updated.getMember().getRepairEpoch());
+        if (!getAddress(server).equals(getAddress(updated.build()))) {
+          recordFormerMember(server);
+        }
       }
     }
     resetActivity(getId(server));

@@ -3,7 +3,9 @@ package io.faro.coordinator.membership;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.core.Address;
+import io.faro.transport.proto.FormerMemberEntry;
 import io.faro.transport.proto.RegisterServerRequest;
+import java.util.List;
 
 /**
  * Decides whether a process may succeed the registered one of its name. A server id denotes one
@@ -16,15 +18,19 @@ final class SuccessionCheck {
   /**
    * Throws unless {@code request} may start an incarnation of {@code server}.
    *
+   * @param replaced the result of {@link #hasReplacedDirectories}
    * @param mayRun whether the registered process may still be serving
    * @param unheard whether it has sent no heartbeat since this leader accepted its registration
    */
   static void checkSuccession(
-      ServerRecord server, RegisterServerRequest request, boolean mayRun, boolean unheard) {
+      ServerRecord server,
+      RegisterServerRequest request,
+      boolean replaced,
+      boolean mayRun,
+      boolean unheard) {
     String name = Membership.getName(server);
     Address address = Membership.getAddress(server);
     Address newAddress = Address.parse(request.getAddress()).withIpAddress(request.getIpAddress());
-    boolean replaced = hasReplacedDirectories(server, request);
     // The delayed registration of a crashed process displaces the one that runs at its address.
     boolean displaced = unheard && request.getConfirmedIncarnation() && newAddress.equals(address);
     if ((isEarlierProcess(server, request) && !displaced)
@@ -44,11 +50,6 @@ final class SuccessionCheck {
     }
   }
 
-  /** Returns whether {@code request} brings other data directories than the registered process. */
-  static boolean changesDirectories(ServerRecord server, RegisterServerRequest request) {
-    return request.getServerId() == 0 || hasReplacedDirectories(server, request);
-  }
-
   /** Only a later process can have raised the repair epoch beyond the map of an earlier one. */
   private static boolean isEarlierProcess(ServerRecord server, RegisterServerRequest request) {
     return request.getIncarnation() == server.getPreviousIncarnation()
@@ -56,9 +57,22 @@ final class SuccessionCheck {
             && request.getConfirmedMapVersion() < server.getMember().getRepairEpoch());
   }
 
-  private static boolean hasReplacedDirectories(
-      ServerRecord server, RegisterServerRequest request) {
-    return request.getConfirmedMapVersion() != 0
-        && request.getConfirmedMapVersion() < server.getReplacementMapVersion();
+  /**
+   * Returns whether other data directories have taken the id of those of {@code request}. If they
+   * have no saved map, as after a version before 0.2.1, their address tells.
+   */
+  static boolean hasReplacedDirectories(
+      ServerRecord server, RegisterServerRequest request, List<FormerMemberEntry> formerMembers) {
+    if (request.getConfirmedMapVersion() != 0) {
+      return request.getConfirmedMapVersion() < server.getReplacementMapVersion();
+    }
+    String address = Address.parse(request.getAddress()).toString();
+    return !address.equals(server.getMember().getAddress())
+        && formerMembers.stream()
+            .map(FormerMemberEntry::getMember)
+            .anyMatch(
+                member ->
+                    member.getServerId() == request.getServerId()
+                        && member.getAddress().equals(address));
   }
 }

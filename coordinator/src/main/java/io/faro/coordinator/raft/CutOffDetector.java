@@ -1,5 +1,6 @@
 package io.faro.coordinator.raft;
 
+import io.faro.transport.Methods;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -14,6 +15,12 @@ final class CutOffDetector {
 
   private final StallCounter heartbeatStall = new StallCounter();
   private Map<String, Long> earlierCountsByAddress = Map.of();
+
+  /** A server that has just started sends registrations instead of heartbeats, so both count. */
+  static long countServerRequests(Map<String, Long> countsByMethod) {
+    return countsByMethod.getOrDefault(Methods.HEARTBEAT.name(), 0L)
+        + countsByMethod.getOrDefault(Methods.REGISTER_SERVER.name(), 0L);
+  }
 
   /**
    * Returns the peers to which the leadership should move.

@@ -15,7 +15,6 @@ import io.faro.core.Version;
 import io.faro.core.config.ConfigurationException;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
-import io.faro.transport.Methods;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.Call;
@@ -122,7 +121,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   /** Reads the log, and adds the procedures between coordinators to {@code service}. */
   public synchronized void start(RpcService service) throws IOException {
-    heartbeatCount = () -> service.getRequestCounts().getOrDefault(Methods.HEARTBEAT.name(), 0L);
+    heartbeatCount = () -> CutOffDetector.countServerRequests(service.getRequestCounts());
     Optional<PeerIdentity> identity = directory.readIdentity();
     if (identity.isPresent()) {
       startExistingMember(identity.get());

@@ -51,6 +51,20 @@ class ServerRemovalTest {
   }
 
   @Test
+  void repeatedRemovalOfANumericNameDoesNotRemoveALaterServerWithThatId() {
+    FakeServer numbered = new FakeServer(cluster, "6");
+    numbered.start();
+    cluster.runSeconds(5);
+    cluster.call(newRemoval("6", true));
+    FakeServer later = new FakeServer(cluster, "later");
+    later.start();
+    cluster.runSeconds(5);
+    assertThat(cluster.getStatus(later).getServerId()).isEqualTo(6);
+
+    cluster.assertRefused(newRemoval("6", true), ERROR_CODE_NOT_FOUND, "no server");
+  }
+
+  @Test
   void serverWhoseNewIdTheLogHasLostJoinsAfterTheRemovalOfItsOldOne() {
     FakeServer server = cluster.servers.get(1);
     server.serverId = 9;

@@ -2,6 +2,7 @@ package io.faro.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.transport.Methods;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -13,6 +14,15 @@ class CutOffDetectorTest {
   @Test
   void leaderWithoutHeartbeatsYieldsToTheFollowerThatGetsThem() {
     assertThat(pollDetector(poll -> 7, poll -> poll / 30)).containsExactly("reached");
+  }
+
+  @Test
+  void leaderYieldsToTheFollowerThatGetsOnlyRegistrations() {
+    LongUnaryOperator follower =
+        poll ->
+            CutOffDetector.countServerRequests(Map.of(Methods.REGISTER_SERVER.name(), poll / 30));
+
+    assertThat(pollDetector(poll -> 7, follower)).containsExactly("reached");
   }
 
   @Test

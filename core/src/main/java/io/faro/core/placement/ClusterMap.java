@@ -20,6 +20,7 @@ public final class ClusterMap {
   private final int topologyHash;
   private final int failureHash;
   private final List<Member> members;
+  private final List<FormerMember> formerMembers;
   private final Map<Integer, Member> membersById = new HashMap<>();
 
   /** Creates a map whose {@code version} is greater than that of every earlier map. */
@@ -32,7 +33,20 @@ public final class ClusterMap {
    * recoveryVersion}.
    */
   public ClusterMap(long version, long recoveryVersion, Collection<Member> members) {
+    this(version, recoveryVersion, members, List.of());
+  }
+
+  /**
+   * Creates a map that also has {@code formerMembers}: the servers that were last removed or
+   * replaced.
+   */
+  public ClusterMap(
+      long version,
+      long recoveryVersion,
+      Collection<Member> members,
+      List<FormerMember> formerMembers) {
     this.version = version;
+    this.formerMembers = List.copyOf(formerMembers);
     this.recoveryVersion = recoveryVersion;
     this.members = members.stream().sorted(Comparator.comparingInt(Member::serverId)).toList();
     members.forEach(member -> membersById.put(member.serverId(), member));
@@ -83,6 +97,21 @@ public final class ClusterMap {
   /** Returns the members in ascending order of server id. */
   public List<Member> getMembers() {
     return members;
+  }
+
+  /**
+   * Returns the servers that were removed or replaced after map {@code earlierVersion}. One that
+   * still runs may have blocks that it has not copied to the members yet.
+   */
+  public List<Member> listFormerMembersSince(long earlierVersion) {
+    return formerMembers.stream()
+        .filter(former -> former.mapVersion() > earlierVersion)
+        .map(FormerMember::member)
+        .toList();
+  }
+
+  public List<FormerMember> getFormerMembers() {
+    return formerMembers;
   }
 
   public @Nullable Member findMember(int serverId) {

@@ -30,8 +30,11 @@ public final class DrainController {
     /** The state or the failure has changed. */
     void onChanged(State state);
 
-    /** Finishes the admitted pushes, flushes, and writes the checkpoint. */
-    CompletableFuture<Void> flush();
+    /**
+     * Finishes the admitted pushes, flushes, and writes the checkpoint. With {@code exiting}, no
+     * resume follows.
+     */
+    CompletableFuture<Void> flush(boolean exiting);
 
     /** Starts or stops copying every block to peers. */
     void setEvacuating(boolean evacuating);
@@ -113,7 +116,7 @@ public final class DrainController {
     stepInProgress = true;
     enterState(State.DRAINING);
     actions
-        .flush()
+        .flush(exitRequested)
         .whenCompleteAsync(
             (ignored, flushFailure) -> {
               if (flushFailure == null) {

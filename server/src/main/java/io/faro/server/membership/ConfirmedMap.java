@@ -6,6 +6,8 @@ import io.faro.core.runtime.Platform;
 import io.faro.server.repair.ClusterMapFile;
 import io.faro.storage.BlockStore;
 import io.faro.storage.file.FileAccess;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -17,6 +19,7 @@ public final class ConfirmedMap {
   private final ClusterMapFile file;
   private ClusterMap map;
   private ClusterMap savedMap = ClusterMap.EMPTY;
+  private List<Path> savedDirectories = List.of();
   private CompletableFuture<Void> lastSave = CompletableFuture.completedFuture(null);
   private boolean ofThisIncarnation;
 
@@ -42,12 +45,18 @@ public final class ConfirmedMap {
   }
 
   /**
-   * Records the map after a heartbeat, and saves it unless the saved one has the same addresses.
+   * Records the map after a heartbeat, and saves it unless every writable directory has one with
+   * the same addresses, and from after the last recovery of the coordinators.
    */
   void update(int serverId, ClusterMap newMap) {
     map = newMap;
     ofThisIncarnation = true;
-    if (lastSave.isDone() && savedMap.getVersion() != map.getVersion() && !hasSavedAddresses()) {
+    List<Path> directories = file.listWritableDirectories();
+    boolean outdated =
+        savedMap.getVersion() != map.getVersion()
+            && (!map.listsEveryHolderSince(savedMap.getVersion()) || !hasSavedAddresses());
+    if (lastSave.isDone() && (outdated || !savedDirectories.containsAll(directories))) {
+      savedDirectories = directories;
       savedMap = map;
       lastSave = file.save(serverId, map);
     }

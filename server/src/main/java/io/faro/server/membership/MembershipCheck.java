@@ -31,7 +31,10 @@ public final class MembershipCheck {
   /** The ticks without a leader's answer from which a running server asks its peers. */
   private static final int SILENT_TICK_COUNT = 3;
 
-  /** The ticks that a new process waits for a leader. They outlast one paused coordinator. */
+  /**
+   * The ticks that a new process waits for a leader, unless a peer has a map from one. They outlast
+   * one paused coordinator.
+   */
   private static final int START_TICK_COUNT = 3;
 
   /** What is known of this process's membership. */
@@ -52,6 +55,14 @@ public final class MembershipCheck {
     /** A peer has the newer {@code map}, so this server is cut off from a working leader. */
     void onNewerMap(ClusterMap map, boolean excluded);
   }
+
+  /**
+   * A peer's answer.
+   *
+   * @param map empty if the peer has no newer one
+   * @param confirmed whether a leader has answered the peer's process
+   */
+  private record PeerAnswer(ClusterMap map, boolean confirmed) {}
 
   private final EventLoop loop;
   private final ConnectionPool connections;
@@ -119,14 +130,14 @@ public final class MembershipCheck {
   private void askPeers() {
     asking = true;
     long startCount = confirmationCount;
-    List<CompletableFuture<@Nullable ClusterMap>> answers =
+    List<CompletableFuture<@Nullable PeerAnswer>> answers =
         selectPeers().stream().map(this::requestMap).toList();
     answers.forEach(
         answer ->
             answer.thenAcceptAsync(
-                map -> {
-                  if (map != null && startCount == confirmationCount) {
-                    recordPeerMap(map);
+                peerAnswer -> {
+                  if (peerAnswer != null && startCount == confirmationCount) {
+                    recordPeerMap(peerAnswer.map);
                   }
                 },
                 loop));
@@ -152,12 +163,13 @@ public final class MembershipCheck {
     }
   }
 
-  private void finishRound(List<CompletableFuture<@Nullable ClusterMap>> answers) {
-    long answerCount =
-        answers.stream().map(CompletableFuture::join).filter(Objects::nonNull).count();
-    boolean isolated = 2 * answerCount < answers.size();
+  private void finishRound(List<CompletableFuture<@Nullable PeerAnswer>> answers) {
+    List<PeerAnswer> received =
+        answers.stream().map(CompletableFuture::join).filter(Objects::nonNull).toList();
+    boolean isolated = 2 * received.size() < answers.size();
+    boolean confirmedByPeer = !isolated && received.stream().anyMatch(PeerAnswer::confirmed);
     if (!isExcludedBy(newestMap)
-        && (state != State.UNCONFIRMED || silentTickCount >= START_TICK_COUNT)) {
+        && (state != State.UNCONFIRMED || confirmedByPeer || silentTickCount >= START_TICK_COUNT)) {
       setState(isolated ? State.ISOLATED : State.MEMBER);
     }
   }
@@ -187,17 +199,22 @@ public final class MembershipCheck {
         .toList();
   }
 
-  /** Gives the empty map if the peer has no newer one, and null if it does not answer. */
-  private CompletableFuture<@Nullable ClusterMap> requestMap(Member peer) {
+  /** Gives null if the peer does not answer. */
+  private CompletableFuture<@Nullable PeerAnswer> requestMap(Member peer) {
     ClusterMapRequest request =
         ClusterMapRequest.newBuilder().setKnownVersion(newestMap.getVersion()).build();
-    CompletableFuture<@Nullable ClusterMap> answer = new CompletableFuture<>();
+    CompletableFuture<@Nullable PeerAnswer> answer = new CompletableFuture<>();
     loop.schedule(PEER_TIMEOUT, () -> answer.complete(null));
     connections
         .getConnection(peer.address())
         .thenCompose(connection -> connection.call(Methods.GET_CLUSTER_MAP, request, PEER_TIMEOUT))
-        .thenApply(response -> ProtoConversions.decodeClusterMap(response.getMemberList()))
-        .whenComplete((map, failure) -> answer.complete(map));
+        .thenApply(
+            response ->
+                new PeerAnswer(
+                    ProtoConversions.decodeClusterMap(response.getMemberList()),
+                    response.hasConfirmationAgeMillis()
+                        && response.getConfirmationAgeMillis() >= 0))
+        .whenComplete((peerAnswer, failure) -> answer.complete(peerAnswer));
     return answer;
   }
 

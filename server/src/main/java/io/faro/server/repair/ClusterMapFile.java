@@ -6,6 +6,7 @@ import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.Platform;
 import io.faro.storage.BlockStore;
 import io.faro.storage.DiskStatus;
+import io.faro.storage.DiskStatus.State;
 import io.faro.storage.file.FileAccess;
 import io.faro.transport.ProtoConversions;
 import java.io.IOException;
@@ -13,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
@@ -29,6 +32,9 @@ public final class ClusterMapFile {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterMapFile.class);
   private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
   private static final int MAX_FILE_BYTES = 16 << 20;
+  private static final Set<State> WRITABLE_STATES = EnumSet.of(State.HEALTHY, State.FULL);
+  private static final Set<State> READABLE_STATES =
+      EnumSet.of(State.HEALTHY, State.FULL, State.FAILED, State.DRAINING);
 
   private final FileAccess files;
   private final BlockStore store;
@@ -48,7 +54,7 @@ public final class ClusterMapFile {
 
   /** Returns the newest map that was saved with {@code key}; the empty map for none, or for 0. */
   public CompletableFuture<ClusterMap> load(long key) {
-    List<Path> directories = key == 0 ? List.of() : listDirectories();
+    List<Path> directories = key == 0 ? List.of() : listDirectories(READABLE_STATES);
     return CompletableFuture.supplyAsync(
         () ->
             directories.stream()
@@ -59,7 +65,7 @@ public final class ClusterMapFile {
   }
 
   public CompletableFuture<Void> save(long key, ClusterMap map) {
-    List<Path> directories = listDirectories();
+    List<Path> directories = listWritableDirectories();
     return CompletableFuture.runAsync(
         () -> {
           ByteString memberList = ProtoConversions.encodeClusterMap(map);
@@ -71,11 +77,14 @@ public final class ClusterMapFile {
         executor);
   }
 
-  private List<Path> listDirectories() {
+  /** Returns the directories to which {@link #save} would write. */
+  public List<Path> listWritableDirectories() {
+    return listDirectories(WRITABLE_STATES);
+  }
+
+  private List<Path> listDirectories(Set<State> states) {
     return store.listDisks().stream()
-        .filter(
-            disk ->
-                disk.state() == DiskStatus.State.HEALTHY || disk.state() == DiskStatus.State.FULL)
+        .filter(disk -> states.contains(disk.state()))
         .map(DiskStatus::directory)
         .toList();
   }

@@ -38,6 +38,7 @@ final class GroupCopier {
   private final StoredGroup group;
   private final Goal goal;
   private final boolean leaving;
+  private final boolean requiresRegistration;
   private PeerClient.MapHashes hashes;
   private ReadControl listing = ReadControl.SAFE_COPIES;
   private boolean listingIncomplete;
@@ -48,13 +49,20 @@ final class GroupCopier {
    *
    * @param leaving whether this server's copies are about to disappear; a peer that is itself
    *     stopping then does not count, or two servers could each rely on the other
+   * @param requiresRegistration whether only peers count whose process a leader has accepted
    */
   GroupCopier(
-      Context context, StoredGroup group, Goal goal, boolean leaving, PeerClient.MapHashes hashes) {
+      Context context,
+      StoredGroup group,
+      Goal goal,
+      boolean leaving,
+      boolean requiresRegistration,
+      PeerClient.MapHashes hashes) {
     this.context = context;
     this.group = group;
     this.goal = goal;
     this.leaving = leaving;
+    this.requiresRegistration = requiresRegistration;
     this.hashes = hashes;
   }
 
@@ -156,7 +164,7 @@ final class GroupCopier {
         .thenComposeAsync(
             pages ->
                 (leaving
-                        ? context.peers.checkServing(peer)
+                        ? context.peers.checkServing(peer, requiresRegistration)
                         : CompletableFuture.<Void>completedFuture(null))
                     .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer, page))),
             context.loop);
@@ -169,6 +177,7 @@ final class GroupCopier {
         .peers
         .listBlocks(
             peer,
+            requiresRegistration,
             group,
             tracker.getIncompleteAttempts(),
             goal.sync(),
@@ -194,7 +203,7 @@ final class GroupCopier {
     // The check avoids reading a batch for a peer that would reject it.
     return context
         .peers
-        .checkServing(peer)
+        .checkServing(peer, requiresRegistration)
         .thenCompose(
             ignored ->
                 runInSequence(
@@ -251,7 +260,9 @@ final class GroupCopier {
     return context
         .throttle
         .acquire(byteCount)
-        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), hashes))
+        .thenCompose(
+            ignored ->
+                context.peers.push(peer, requiresRegistration, group, blocks, goal.sync(), hashes))
         .thenApply(
             accepted -> {
               if (accepted) {

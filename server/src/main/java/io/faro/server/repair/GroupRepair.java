@@ -16,6 +16,7 @@ final class GroupRepair {
   private final ClusterMap map;
   private final Member self;
   private final boolean leaving;
+  private final boolean registered;
   private final Durability durability;
   private final List<Member> order;
   private final List<Member> watched;
@@ -25,12 +26,14 @@ final class GroupRepair {
       StoredGroup group,
       ClusterMap map,
       Member self,
-      boolean leaving) {
+      boolean leaving,
+      boolean registered) {
     this.context = context;
     this.group = group;
     this.map = map;
     this.self = self;
     this.leaving = leaving;
+    this.registered = registered;
     this.durability = group.placement().durability();
     this.order = CandidateOrder.compute(group.applicationId(), group.placement(), map);
     this.watched = RepairPolicy.listWatched(order);
@@ -66,12 +69,18 @@ final class GroupRepair {
   }
 
   private CompletableFuture<Void> copyGroup(Goal goal) {
-    // A process that is no member may exit without its goal, so the receivers must check.
+    // The loss of a process that is no member, or unregistered, starts no repair, so the receivers
+    // must check.
     int topologyHash =
-        map.findMember(self.serverId()) == null
+        !registered
+                || map.findMember(self.serverId()) == null
                 || RepairPolicy.countsTemporaryCandidate(watched, self, goal)
             ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
             : map.getTopologyHash();
+    // A last copy cannot be repaired anyway. A failed flush must not wait for a leader, and the
+    // start that follows it has every group checked.
+    boolean flushFailed = leaving && RepairPolicy.isLive(self);
+    boolean requiresRegistration = !goal.sync() && !flushFailed;
     return goal.copyCount() > 0 && goal.peers().isEmpty()
         ? CompletableFuture.failedFuture(
             new IllegalArgumentException("no live server in another domain"))
@@ -80,6 +89,7 @@ final class GroupRepair {
                 group,
                 goal,
                 leaving,
+                requiresRegistration,
                 new PeerClient.MapHashes(topologyHash, map.getFailureHash()))
             .run();
   }

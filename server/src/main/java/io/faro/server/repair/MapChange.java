@@ -56,7 +56,7 @@ final class MapChange {
     return !liveSetChanged && idsWithDataLoss.isEmpty() && relocatedIds.isEmpty();
   }
 
-  /** Returns the effect on a replicated group that the server {@code holderId} stores. */
+  /** Returns the effect on the copies of a group that the server {@code holderId} stores. */
   Effect computeEffect(StoredGroup group, int holderId) {
     if (isEmpty()) {
       return Effect.NONE;

@@ -42,6 +42,9 @@ final class PeerClient implements AutoCloseable {
   private final ConnectionPool pool;
   private final Map<Member, Throwable> recentConnectFailures = new HashMap<>();
 
+  /** By server id, the last connection whose process was known to be registered. */
+  private final Map<Integer, RpcConnection> registeredConnections = new HashMap<>();
+
   private long peerDiskBytesPerSecond;
 
   PeerClient(RpcClient client, EventLoop loop) {
@@ -55,6 +58,7 @@ final class PeerClient implements AutoCloseable {
    */
   CompletableFuture<Void> listBlocks(
       Member peer,
+      boolean requiresRegistration,
       StoredGroup group,
       AttemptSet attempts,
       boolean flush,
@@ -68,7 +72,8 @@ final class PeerClient implements AutoCloseable {
             .setAttempts(ByteString.copyFrom(attempts.encode()))
             .setFlush(flush)
             .build();
-    return connectToPeer(peer).thenCompose(connection -> listPages(connection, request, sink));
+    return connectToPeer(peer, requiresRegistration)
+        .thenCompose(connection -> listPages(connection, request, sink));
   }
 
   /** Makes {@code peer} verify {@code entries} of its listing. Later ones omit corrupt blocks. */
@@ -86,8 +91,8 @@ final class PeerClient implements AutoCloseable {
   }
 
   /** Fails unless {@code peer} takes writes, and so will flush what it holds before it stops. */
-  CompletableFuture<Void> checkServing(Member peer) {
-    return connectToPeer(peer)
+  CompletableFuture<Void> checkServing(Member peer, boolean requiresRegistration) {
+    return connectToPeer(peer, requiresRegistration)
         .thenCompose(
             connection ->
                 connection.call(Methods.GET_PHASE, Empty.getDefaultInstance(), REQUEST_TIMEOUT))
@@ -105,7 +110,12 @@ final class PeerClient implements AutoCloseable {
    * result is false, and no block is stored, if the peer has deleted one of their attempts.
    */
   CompletableFuture<Boolean> push(
-      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, MapHashes hashes) {
+      Member peer,
+      boolean requiresRegistration,
+      StoredGroup group,
+      ByteBuf blocks,
+      boolean sync,
+      MapHashes hashes) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -122,7 +132,7 @@ final class PeerClient implements AutoCloseable {
                     .setTopologyHash(sync ? 0 : hashes.topologyHash)
                     .setFailureHash(hashes.failureHash)
                     .setByteCount(blocks.readableBytes()));
-    return connectToPeer(peer)
+    return connectToPeer(peer, requiresRegistration)
         .thenCompose(
             connection ->
                 connection
@@ -168,6 +178,33 @@ final class PeerClient implements AutoCloseable {
                       connection,
                       request.toBuilder().setCursor(page.getNextCursor()).build(),
                       sink);
+            },
+            loop);
+  }
+
+  private CompletableFuture<RpcConnection> connectToPeer(
+      Member peer, boolean requiresRegistration) {
+    return requiresRegistration
+        ? connectToPeer(peer)
+            .thenComposeAsync(connection -> checkRegistered(peer, connection), loop)
+        : connectToPeer(peer);
+  }
+
+  /** No leader notices if the disks of a process that it has never seen are rolled back. */
+  private CompletableFuture<RpcConnection> checkRegistered(Member peer, RpcConnection connection) {
+    if (connection.equals(registeredConnections.get(peer.serverId()))) {
+      return CompletableFuture.completedFuture(connection);
+    }
+    return connection
+        .call(Methods.GET_PHASE, Empty.getDefaultInstance(), REQUEST_TIMEOUT)
+        .thenApplyAsync(
+            notice -> {
+              if (notice.getUnregistered()) {
+                throw newFailure(peer, "has not registered since its start");
+              }
+              registeredConnections.values().removeIf(other -> !other.isOpen());
+              registeredConnections.put(peer.serverId(), connection);
+              return connection;
             },
             loop);
   }

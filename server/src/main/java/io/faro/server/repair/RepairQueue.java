@@ -87,7 +87,8 @@ final class RepairQueue {
         entry.watched = !replicated || isWatched(group, map, serverId);
       }
       Effect effect = Effect.NONE;
-      if (replicated) {
+      // The copy that a leaving server has made of a group with disk durability can be lost too.
+      if (replicated || nowLeaving) {
         effect = change == null ? Effect.LOSS : change.computeEffect(group, serverId);
       }
       if (effect == Effect.LOSS) {
@@ -109,6 +110,11 @@ final class RepairQueue {
     accountedMap = map;
     leaving = nowLeaving;
     return affectedGroups;
+  }
+
+  /** Makes the next update treat every group as after a loss. */
+  void forgetAccountedMap() {
+    accountedMap = null;
   }
 
   /** Marks a group in which an append before the last update may lack a watched second copy. */

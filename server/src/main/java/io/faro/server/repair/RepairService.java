@@ -4,6 +4,7 @@ import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.FormerMember;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
@@ -21,9 +22,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,6 +88,7 @@ public final class RepairService implements AutoCloseable {
   private volatile int serverId;
   private volatile boolean leaving;
   private volatile ClusterMap clusterMap = ClusterMap.EMPTY;
+  private volatile boolean registered;
   private boolean evacuating;
   private boolean excluded;
   private int runningPassCount;
@@ -134,6 +138,21 @@ public final class RepairService implements AutoCloseable {
           serverId = ownServerId;
           scanGroups();
         });
+  }
+
+  /** Checks every group again. The future completes when the progress counts them as pending. */
+  public CompletableFuture<Void> recheckGroups() {
+    return CompletableFuture.runAsync(
+        () -> {
+          queue.forgetAccountedMap();
+          scanGroups();
+        },
+        loop);
+  }
+
+  /** Records that a leader knows this process. */
+  public void setRegistered() {
+    registered = true;
   }
 
   /** Starts or stops copying every block away, as for a decommission. */
@@ -209,12 +228,25 @@ public final class RepairService implements AutoCloseable {
     if (header.getTopologyHash() != 0 && header.getTopologyHash() != map.getTopologyHash()) {
       return true;
     }
-    return header.getFailureHash() != 0
-        ? header.getFailureHash() != map.getFailureHash()
-        : map.getMembers().stream().anyMatch(RepairPolicy::isDead)
-            && RepairPolicy.listWatched(CandidateOrder.compute(applicationId, placement, map))
-                .stream()
-                .anyMatch(RepairPolicy::isDead);
+    if (header.getFailureHash() != 0) {
+      return header.getFailureHash() != map.getFailureHash();
+    }
+    // A client before 0.2.1 also keeps its connection to a process that has been replaced.
+    Predicate<Member> mayHaveFailed =
+        member -> RepairPolicy.isDead(member) || wasReplacedDuring(applicationId, member, map);
+    return map.getMembers().stream().anyMatch(mayHaveFailed)
+        && RepairPolicy.listWatched(CandidateOrder.compute(applicationId, placement, map)).stream()
+            .anyMatch(mayHaveFailed);
+  }
+
+  private static boolean wasReplacedDuring(long applicationId, Member member, ClusterMap map) {
+    for (FormerMember former : map.getFormerMembers()) {
+      if (former.member().serverId() == member.serverId()
+          && applicationId < former.nextApplicationId()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Member findSelf() {
@@ -272,7 +304,7 @@ public final class RepairService implements AutoCloseable {
         return;
       }
       runningPassCount++;
-      new GroupRepair(context, pass.group(), clusterMap, self, leaving)
+      new GroupRepair(context, pass.group(), clusterMap, self, leaving, registered)
           .run()
           .whenCompleteAsync((ignored, failure) -> finishPass(pass, failure), loop);
     }

@@ -15,6 +15,7 @@ public final class PhaseState {
       new State(ServerPhase.SERVER_PHASE_RECOVERING, WriteRefusal.WRITE_REFUSAL_NONE);
   private volatile long startMapVersion;
   private volatile boolean isolated;
+  private volatile boolean registered;
   private volatile List<Integer> silentServerIds = List.of();
 
   public void setStartMapVersion(long version) {
@@ -51,6 +52,11 @@ public final class PhaseState {
     return changed;
   }
 
+  /** Records that a leader knows this process. */
+  public void setRegistered() {
+    registered = true;
+  }
+
   public PhaseNotice toNotice() {
     State current = state;
     return PhaseNotice.newBuilder()
@@ -58,6 +64,7 @@ public final class PhaseState {
         .setWriteRefusal(current.refusal)
         .setStartMapVersion(startMapVersion)
         .setIsolated(isolated)
+        .setUnregistered(!registered)
         .addAllSilentServerIds(silentServerIds)
         .build();
   }

@@ -3,12 +3,17 @@ package io.faro.testing.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.client.Application;
+import io.faro.client.DataLossException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
+import io.faro.coordinator.state.InitialStates;
 import io.faro.core.Durability;
 import io.faro.testing.simulation.SimulatedClient.Shuffle;
+import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +21,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server id denotes one history of disks, and a write to any other is noticed. */
 class ServerIdentityTest extends SimulationTestBase {
@@ -80,14 +84,14 @@ class ServerIdentityTest extends SimulationTestBase {
     assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
   }
 
-  @Test
-  @ExpectedToFail("readers do not wait for a server that the cluster has removed")
-  void readWaitsForTheCopyFromARemovedServerThatWasCutOffFromAllNodes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readWaitsForTheCopyFromARemovedServerThatWasCutOffFromAllNodes(boolean replaced) {
     startApplication(Topology.withoutRacks(3));
     ShuffleHandle handle = registerShuffle(Durability.DISK);
     Runnable reconnect = cluster.cutOff(server, "coordinator", "server");
     cluster.waitUntilDead(server);
-    cluster.removeServer(server);
+    removeOrReplace(replaced);
     cluster.getServers().forEach(member -> cluster.cutOff(member, "executor"));
     Shuffle shuffle = writeInNewExecutor(handle);
     runSeconds(3);
@@ -97,6 +101,63 @@ class ServerIdentityTest extends SimulationTestBase {
     reconnect.run();
 
     assertThat(cluster.await("the read", read)).isEqualTo("text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readReportsALossOnceTheRemovedServerHasStopped(boolean replaced) {
+    startApplication(Topology.withoutRacks(3));
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    var unused = cluster.cutOff(server, "coordinator", "server");
+    cluster.waitUntilDead(server);
+    removeOrReplace(replaced);
+    runSeconds(3);
+    CompletableFuture<String> read = driver.startRead(shuffle);
+    runSeconds(30);
+    assertThat(read).isNotDone();
+
+    server.suspendRestarts();
+    server.losePower();
+    runSeconds(10);
+
+    assertThat(read)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withCauseInstanceOf(DataLossException.class);
+  }
+
+  @Test
+  void removedServerWaitsForADiskThatHidesBlocks() {
+    startApplication(Topology.withoutRacks(3));
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    server.suspendRestarts();
+    server.losePower();
+    cluster.removeServer(server);
+    Runnable reconnect = cluster.cutOff(server, "coordinator", "server");
+    server.getBadSector().activate();
+    server.resumeRestarts();
+    runSeconds(5);
+    reconnect.run();
+    runSeconds(60);
+
+    server.getBadSector().mend();
+    cluster.waitUntil("the exit", server::isRemoved);
+
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
+  }
+
+  @Test
+  void serverThatStartsWithoutALeaderTakesWritesOnceItsPeersListIt() {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.DISK);
+    cluster.coordinators.killAll();
+    cluster.stopServer(server);
+    cluster.waitUntil("the restart", server::isRunning);
+    cluster.scheduler.runFor(Duration.ofMillis(1500));
+
+    writeInNewExecutor(handle);
+
+    assertThat(cluster.listBlocks(server, handle.getKey(), 1).get(0).size()).isOne();
   }
 
   @Test
@@ -113,9 +174,20 @@ class ServerIdentityTest extends SimulationTestBase {
     assertThat(server.isRemoved()).isTrue();
   }
 
-  @Test
-  void removedHostThatBootsWithoutCoordinatorsTakesNoWrites() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedHostThatBootsWithoutCoordinatorsTakesNoWrites(boolean afterRecovery) {
     startApplication(Topology.withoutRacks(3));
+    if (afterRecovery) {
+      SimulatedCoordinators coordinators = cluster.coordinators;
+      runSeconds(2);
+      coordinators.restartFrom(
+          InitialStates.recoverCluster(
+              coordinators.takeSnapshot(),
+              coordinators.getAddresses().get(0),
+              driver.process.getEpochMillis()));
+      runSeconds(10);
+    }
     List<ShuffleHandle> handles =
         IntStream.range(0, 30).mapToObj(index -> registerShuffle(Durability.DISK)).toList();
     runSeconds(2);
@@ -172,6 +244,37 @@ class ServerIdentityTest extends SimulationTestBase {
     assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedHostWithoutAWritableMapDoesNotTakeItsNameBack(boolean readOnly) throws IOException {
+    startApplication(Topology.withoutRacks(3));
+    runSeconds(2);
+    server.suspendRestarts();
+    server.losePower();
+    SimulatedServer successor = cluster.addSuccessor(server);
+    cluster.waitUntilHealthy();
+    successor.suspendRestarts();
+    cluster.stopServer(successor);
+    for (Path directory : server.getDirectories()) {
+      if (readOnly) {
+        // Only the saved map can identify a host at a new address.
+        server.changeAddressAtNextStart();
+        server.getDisks().setCondition(directory, Condition.WRITES_FAIL);
+      } else {
+        server
+            .getDisks()
+            .newFileAccess((operation, path) -> {})
+            .delete(directory.resolve("members"));
+      }
+    }
+
+    server.resumeRestarts();
+    runSeconds(20);
+
+    assertThat(cluster.getStatus(successor).getAddress())
+        .isEqualTo(successor.getAddress().toString());
+  }
+
   @Test
   void earlierDisksReturnAtTheSameAddress() {
     startApplication(Topology.withoutRacks(3));
@@ -221,16 +324,26 @@ class ServerIdentityTest extends SimulationTestBase {
     assertThat(monitor.getCheckedBlockCount()).isOne();
   }
 
-  @Test
-  @ExpectedToFail("the coordinators know nothing of a process that never reached them")
-  void diskCopyFromBeforeAnUnregisteredProcessStartsARepair() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void diskCopyFromBeforeAnUnregisteredProcessStartsARepair(boolean cutOffFromPeers) {
     startApplication(Topology.withoutRacks(3));
     ShuffleHandle handle = registerShuffle(Durability.REPLICATED);
     cluster.stopServer(server);
     Runnable restore = server.getDisks().takeSnapshot();
     Runnable reconnect = cluster.cutOff(server, "coordinator");
     runSeconds(10);
+    if (cutOffFromPeers) {
+      cluster.getServers().stream()
+          .skip(1)
+          .forEach(
+              peer ->
+                  cluster.scheduler.schedule(
+                      Duration.ofSeconds(8), cluster.cutOff(peer, "server")));
+    }
     writeInNewExecutor(handle);
+    assertThat(cluster.listBlocks(server, handle.getKey(), 1).get(0).size()).isOne();
+    runSeconds(3);
 
     server.suspendRestarts();
     server.runAfterNextExit(restore);
@@ -239,7 +352,9 @@ class ServerIdentityTest extends SimulationTestBase {
     runSeconds(2);
     server.resumeRestarts();
 
-    newMonitor(handle).waitUntilRepaired();
+    RepairMonitor monitor = newMonitor(handle);
+    monitor.waitUntilRepaired();
+    assertThat(monitor.getCheckedBlockCount()).isOne();
   }
 
   @Test

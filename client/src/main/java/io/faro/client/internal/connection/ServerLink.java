@@ -70,6 +70,7 @@ public final class ServerLink {
   private Set<Integer> relayedSilentIds = Set.of();
   private WriteRefusal writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
   private boolean isolated;
+  private boolean unregistered;
   private boolean credentialRefused;
   private boolean lacksSocket;
   private boolean queuedForSocket;
@@ -152,6 +153,11 @@ public final class ServerLink {
   /** Returns whether the server says that it would not hear of its removal from the cluster. */
   public boolean isIsolated() {
     return isolated && isWritable();
+  }
+
+  /** Returns whether the server's process says that no coordinator knows of it. */
+  public boolean isUnregistered() {
+    return unregistered;
   }
 
   public boolean hasFullDisks() {
@@ -538,6 +544,7 @@ public final class ServerLink {
     WriteRefusal refusal = notice.getWriteRefusal();
     writeRefusal = refusal;
     isolated = notice.getIsolated();
+    unregistered = notice.getUnregistered();
     switch (notice.getPhase()) {
       case SERVER_PHASE_SERVING -> setState(State.UP, "connected");
       case SERVER_PHASE_DRAINING ->

@@ -44,6 +44,7 @@ public final class ServerTable {
   private final long applicationId;
   private final RpcClient rpcClient;
   private final WaitRecorder waitRecorder;
+  private final FormerMemberProbe formerMemberProbe;
   private final Map<Integer, ServerLink> linksById = new HashMap<>();
   private final Map<GroupPlacement, CandidateList> listsByPlacement =
       new LinkedHashMap<>(16, 0.75f, true);
@@ -63,6 +64,7 @@ public final class ServerTable {
     this.rpcClient =
         new RpcClient(context.platform(), context.network().getLinkNetwork(), () -> credential);
     this.waitRecorder = new WaitRecorder(context.metrics());
+    this.formerMemberProbe = new FormerMemberProbe(this, rpcClient);
   }
 
   public ClientContext getContext() {
@@ -75,6 +77,10 @@ public final class ServerTable {
 
   public WaitRecorder getWaitRecorder() {
     return waitRecorder;
+  }
+
+  public FormerMemberProbe getFormerMemberProbe() {
+    return formerMemberProbe;
   }
 
   public ClusterMap getClusterMap() {

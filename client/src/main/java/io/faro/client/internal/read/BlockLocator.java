@@ -15,8 +15,10 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * answered, it doubles the depth up to the whole cluster. Loss takes two passes, each with a new
  * answer from every member, because repair can copy a block to a server that has already answered.
  * In the second one, no server may be down or fail. A leader must have confirmed the members since
- * the read began. A change of membership starts over.
+ * the read began. A change of membership starts over, and so does a removed server that still runs.
  */
 final class BlockLocator implements LocateCall.Listener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
@@ -40,6 +42,7 @@ final class BlockLocator implements LocateCall.Listener {
   private static final Duration MIN_REPEAT_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration MAX_REPEAT_INTERVAL = Duration.ofSeconds(4);
+  private static final Duration FORMER_MEMBER_PROBE_INTERVAL = Duration.ofSeconds(1);
   private static final int PASSES_BEFORE_LOSS = 2;
 
   /** Receives the events of a search. */
@@ -77,6 +80,9 @@ final class BlockLocator implements LocateCall.Listener {
   /** The servers from which the read may still fetch located blocks. */
   private final Set<ServerLink> sourceLinks = new LinkedHashSet<>();
 
+  /** The removed or replaced servers that did not answer in this search. */
+  private final Set<Member> stoppedFormerMembers = new HashSet<>();
+
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
   private ClusterMap passClusterMap;
@@ -86,6 +92,9 @@ final class BlockLocator implements LocateCall.Listener {
   private long searchStartNanos;
   private long lastRepeatNanos;
   private boolean searchesAllServers;
+
+  /** When a removed or replaced server last answered. */
+  private long formerMemberNanos;
 
   /** Whether blocks have been located since {@link #targets} was computed. */
   private boolean targetsOutdated;
@@ -313,7 +322,10 @@ final class BlockLocator implements LocateCall.Listener {
     boolean mapComplete =
         servers.getClusterMap().listsEveryHolderSince(handle.getClusterMapVersion());
     awaitsMapConfirmation &= !servers.isMapConfirmedSince(creationNanos);
+    boolean awaitsFormerMember =
+        !context.hasElapsed(formerMemberNanos, FORMER_MEMBER_PROBE_INTERVAL);
     if (round.unavailableServer == null
+        && !awaitsFormerMember
         && !hasCorruptBlock
         && mapComplete
         && !awaitsMapConfirmation) {
@@ -327,12 +339,12 @@ final class BlockLocator implements LocateCall.Listener {
     }
     if (round.unavailableServer == null && awaitsMapConfirmation) {
       lastProblem = "no server has heard from a coordinator, so their cluster map may lack servers";
-    } else if (round.unavailableServer == null) {
+    } else if (round.unavailableServer == null && !awaitsFormerMember) {
       lastProblem =
           mapComplete
               ? "every copy of a block arrives with an invalid checksum"
               : "the coordinators were recovered from a copy that may lack servers";
-    } else if (!round.unavailableServer.isReadable()) {
+    } else if (round.unavailableServer != null && !round.unavailableServer.isReadable()) {
       lastProblem = round.unavailableServer.describeProblem();
     }
     markDelayed();
@@ -439,23 +451,51 @@ final class BlockLocator implements LocateCall.Listener {
     int endedEpoch = history.getEpoch();
     servers.refreshClusterMapFromAll(
         () -> {
-          endingPass = false;
-          if (closed || endedEpoch != history.getEpoch() || table.isComplete()) {
-            advanceSearch();
-            return;
-          }
-          if (!listServerIds(passClusterMap).equals(listServerIds(servers.getClusterMap()))) {
-            failedPassCount = 0;
-            startPass();
-          } else if (!servers.isMapConfirmedSince(creationNanos)) {
-            awaitsMapConfirmation = true;
-            passInterrupted = true;
-          } else if (++failedPassCount >= PASSES_BEFORE_LOSS && !passInterrupted) {
-            listener.onLost();
-          } else {
-            startFinalPass();
-          }
+          List<Member> formerMembers =
+              listFormerMembers(servers.getClusterMap()).stream()
+                  .filter(member -> !stoppedFormerMembers.contains(member))
+                  .toList();
+          servers
+              .getFormerMemberProbe()
+              .findRunning(
+                  formerMembers,
+                  running -> {
+                    if (running.isEmpty() && stoppedFormerMembers.addAll(formerMembers)) {
+                      // Their last copies may have arrived behind this pass.
+                      failedPassCount = 0;
+                    }
+                    evaluatePass(endedEpoch, running);
+                  });
         });
+  }
+
+  private void evaluatePass(int endedEpoch, Optional<Member> runningFormerMember) {
+    endingPass = false;
+    ClusterMap clusterMap = servers.getClusterMap();
+    if (closed || endedEpoch != history.getEpoch() || table.isComplete()) {
+      advanceSearch();
+    } else if (!listServerIds(passClusterMap).equals(listServerIds(clusterMap))
+        || !listFormerMembers(passClusterMap).equals(listFormerMembers(clusterMap))) {
+      failedPassCount = 0;
+      startPass();
+    } else if (runningFormerMember.isPresent()) {
+      formerMemberNanos = context.getNanos();
+      lastProblem =
+          "the removed "
+              + runningFormerMember.get().describe()
+              + " still runs, and may have blocks to copy";
+    } else if (!servers.isMapConfirmedSince(creationNanos)) {
+      awaitsMapConfirmation = true;
+      passInterrupted = true;
+    } else if (++failedPassCount >= PASSES_BEFORE_LOSS && !passInterrupted) {
+      listener.onLost();
+    } else {
+      startFinalPass();
+    }
+  }
+
+  private List<Member> listFormerMembers(ClusterMap clusterMap) {
+    return clusterMap.listFormerMembersSince(handle.getClusterMapVersion());
   }
 
   /** The earlier locations of a running read are renewed, so that a loss names all its attempts. */
@@ -486,6 +526,7 @@ final class BlockLocator implements LocateCall.Listener {
     history.getPendingCalls().forEach(LocateCall::cancel);
     history.getPendingCalls().clear();
     inlineBlocks.stop();
+    stoppedFormerMembers.clear();
     targets = null;
     extraDepth = 0;
     delayed = false;

@@ -472,6 +472,7 @@ final class Slice {
         && (topologyHash != getClusterMap().getTopologyHash()
             || failureHash != getClusterMap().getFailureHash()
             || link.isReportedDead()
+            || link.isUnregistered()
             || !candidates.isWatched(candidateIndex))) {
       topologyHash = ClusterMap.UNMATCHED_TOPOLOGY_HASH;
       copies.forEach(this::resendIfOutdated);

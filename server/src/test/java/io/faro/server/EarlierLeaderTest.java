@@ -1,0 +1,97 @@
+package io.faro.server;
+
+import static io.faro.server.TestCluster.REPLICATED_GROUP;
+import static io.faro.server.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.transport.proto.DrainOrder;
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.ServerPhase;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * A server's identity under a leader before 0.2.1. As {@link FakeCoordinator} does, that one counts
+ * no resumes, and gives a name to any process.
+ */
+class EarlierLeaderTest extends ClusterFixture {
+  @TempDir private Path otherDirectory;
+
+  @Test
+  void diskCopyFromALockIsNotCurrent() throws IOException {
+    assertThat(restoreDiskCopyFromLock(/* leaderCountsResumes= */ false)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("the earlier leader accepts the token that the copy already names")
+  void diskCopyFromALockOfALaterLeaderIsNotCurrent() throws IOException {
+    assertThat(restoreDiskCopyFromLock(/* leaderCountsResumes= */ true)).isZero();
+  }
+
+  @Test
+  void exitUnderALockIsAPlannedStop() {
+    cluster.startServers(1);
+    long incarnation = lockServer(/* leaderCountsResumes= */ false);
+
+    cluster.stop(1);
+    cluster.start(1);
+
+    assertThat(awaitRecoveredIncarnation(incarnation)).isEqualTo(incarnation);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "the earlier leader records nothing by which the host could know of its successor")
+  void replacedHostDoesNotTakeItsNameBack() {
+    cluster.startServers(1);
+    cluster.crash(1);
+    long successorIncarnation = cluster.start(1, otherDirectory).getIncarnation();
+    cluster.stop(1);
+
+    cluster.start(1).getReadyFuture().join();
+    waitUntil(() -> cluster.getStatus(1).coordinatorReachable());
+
+    assertThat(coordinator.getRegistration(1).getIncarnation()).isEqualTo(successorIncarnation);
+  }
+
+  /** Returns the token that a start with the copy reports, after the server has taken a write. */
+  private long restoreDiskCopyFromLock(boolean leaderCountsResumes) throws IOException {
+    cluster.startServers(1);
+    long incarnation = lockServer(leaderCountsResumes);
+    try (Stream<Path> files = Files.list(cluster.getDirectory(1))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, otherDirectory.resolve(file.getFileName()));
+      }
+    }
+    coordinator.setOrders(1, HeartbeatResponse.newBuilder());
+    waitUntil(() -> cluster.getStatus(1).phase() == ServerPhase.SERVER_PHASE_SERVING);
+    cluster.connect(1).push(REPLICATED_GROUP, 1);
+
+    cluster.stop(1);
+    cluster.start(1, otherDirectory);
+
+    return awaitRecoveredIncarnation(incarnation);
+  }
+
+  private long lockServer(boolean leaderCountsResumes) {
+    long incarnation = cluster.getServer(1).getIncarnation();
+    coordinator.setOrders(
+        1,
+        HeartbeatResponse.newBuilder()
+            .setRecordsResumeCount(leaderCountsResumes)
+            .setDrainOrder(
+                DrainOrder.newBuilder().setIncarnation(incarnation).setAwaitSignal(true)));
+    waitUntil(() -> coordinator.getHeartbeat(1).getDrained());
+    return incarnation;
+  }
+
+  private long awaitRecoveredIncarnation(long previousIncarnation) {
+    waitUntil(() -> coordinator.getRegistration(1).getIncarnation() != previousIncarnation);
+    return coordinator.getRegistration(1).getRecoveredIncarnation();
+  }
+}

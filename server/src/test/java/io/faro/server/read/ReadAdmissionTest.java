@@ -1,0 +1,28 @@
+package io.faro.server.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.server.metrics.Counters;
+import io.faro.server.read.ReadAdmission.Demand;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReadAdmissionTest {
+  private static final int MEMORY_BYTES = 1 << 20;
+
+  @Test
+  void admitsASmallResponseWhileLargeOnesHoldAllOtherMemory() {
+    ReadAdmission admission = new ReadAdmission(() -> 0, new Counters(), 64 << 20);
+    for (int index = 0; index < 64; index++) {
+      var unused = admission.runStep(newDemand(MEMORY_BYTES), CompletableFuture::new);
+    }
+    assertThat(admission.getWaiterCount()).isPositive();
+
+    assertThat(admission.runStep(newDemand(1024), () -> CompletableFuture.completedFuture("read")))
+        .isCompletedWithValue("read");
+  }
+
+  private static Demand newDemand(int payloadBytes) {
+    return new Demand(7, MEMORY_BYTES, payloadBytes, 0, 0, () -> true);
+  }
+}
