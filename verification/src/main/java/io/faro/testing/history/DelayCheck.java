@@ -69,7 +69,10 @@ final class DelayCheck extends JobCheck {
    */
   private boolean isRepeated(Fault fault) {
     Interval interior = new Interval(fault.time().startMillis() + 1, fault.time().endMillis() - 1);
-    return job.findFaults(interior).size() > 1;
+    return job.findFaults(interior).stream()
+            .filter(other -> other.impact() != Impact.ONE_COPY_WITHDRAWN)
+            .count()
+        > 1;
   }
 
   private boolean isLimited(Wait wait) {

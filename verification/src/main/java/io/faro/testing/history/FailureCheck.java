@@ -48,7 +48,10 @@ final class FailureCheck extends JobCheck {
     }
     String evidence =
         "the read of " + read.partitions() + " at " + read.time() + " failed: " + failure;
-    List<Fault> lossCauses = job.findLossCauses(read.time().endMillis());
+    List<Fault> lossCauses =
+        job.findLossCauses(read.time().endMillis()).stream()
+            .filter(f -> f.impact() != Impact.ONE_COPY_WITHDRAWN || f.time().overlaps(read.time()))
+            .toList();
     boolean concurrentLoss = lossCauses.stream().anyMatch(f -> f.time().overlaps(read.time()));
     boolean serversDown = concurrentLoss || overlapsLongOutage(read.time());
     if (failure.type() == Failure.Type.DATA_LOSS) {

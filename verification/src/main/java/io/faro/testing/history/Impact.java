@@ -17,6 +17,11 @@ public enum Impact {
   OUTAGE,
   /** Servers are down for longer than the read wait limit. Operations may fail, without loss. */
   LONG_OUTAGE,
+  /**
+   * The operator has given up a server that is down, and it returns later to copy its blocks away.
+   * Only until then may reads of single-copy shuffles report a loss. It accompanies another fault.
+   */
+  ONE_COPY_WITHDRAWN,
   /** As {@link #MASKED}, but one server loses data, so single-copy shuffles may be lost. */
   ONE_COPY_ERASED,
   /** As {@link #ONE_COPY_ERASED}, but a reader may find the damage only when it fetches a block. */
@@ -32,7 +37,7 @@ public enum Impact {
   public boolean allowsLoss(Durability durability) {
     return switch (this) {
       case MASKED, OUTAGE, LONG_OUTAGE -> false;
-      case ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED ->
+      case ONE_COPY_WITHDRAWN, ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED ->
           durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
     };
@@ -44,6 +49,9 @@ public enum Impact {
 
   /** Returns whether the 5 s limits apply. */
   boolean hasDelayLimit() {
-    return this == MASKED || this == ONE_COPY_ERASED || this == ONE_COPY_CORRUPTED;
+    return this == MASKED
+        || this == ONE_COPY_WITHDRAWN
+        || this == ONE_COPY_ERASED
+        || this == ONE_COPY_CORRUPTED;
   }
 }

@@ -15,12 +15,17 @@ import java.util.function.Consumer;
  */
 final class OverlappingFaults {
   private final SimulatedCluster cluster;
+  private final SimulatedLoad load;
   private final RepairMonitor monitor;
   private final MembershipFaults membershipFaults;
 
   OverlappingFaults(
-      SimulatedCluster cluster, RepairMonitor monitor, MembershipFaults membershipFaults) {
+      SimulatedCluster cluster,
+      SimulatedLoad load,
+      RepairMonitor monitor,
+      MembershipFaults membershipFaults) {
     this.cluster = cluster;
+    this.load = load;
     this.monitor = monitor;
     this.membershipFaults = membershipFaults;
   }
@@ -29,8 +34,8 @@ final class OverlappingFaults {
     return List.of(
         new Kind("bad-sector", Impact.MASKED, this::damageSector),
         new Kind("crash-while-cut-off", Impact.MASKED, this::crashWhileCutOff),
-        new Kind("removed-while-cut-off", Impact.ONE_COPY_ERASED, this::removeWhileCutOff),
-        new Kind("replaced-by-name", Impact.ONE_COPY_ERASED, this::replaceByName),
+        new Kind("removed-while-cut-off", Impact.MASKED, this::removeWhileCutOff),
+        new Kind("replaced-by-name", Impact.MASKED, this::replaceByName),
         new Kind(
             "disk-fault-in-repair",
             Impact.ONE_COPY_ERASED_IN_OUTAGE,
@@ -42,10 +47,11 @@ final class OverlappingFaults {
         new Kind("disk-fault-in-decommission", Impact.OUTAGE, duringDecommission(this::hideBlocks)),
         new Kind(
             "cut-off-in-decommission", Impact.OUTAGE, duringDecommission(this::cutOffTemporarily)),
+        new Kind("replaced-in-decommission", Impact.OUTAGE, this::replaceDuringDecommission),
         new Kind(
-            "replaced-in-decommission",
+            "replaced-in-repair",
             Impact.ONE_COPY_ERASED_IN_OUTAGE,
-            this::replaceDuringDecommission));
+            duringRepair(this::replaceWhileCutOff)));
   }
 
   /** Another server is erased shortly before or after the start of {@code fault}. */
@@ -134,7 +140,27 @@ final class OverlappingFaults {
 
   /** The old machine is cut off, paused or off, and returns at any time after its successor. */
   private void replaceByName(SimulatedServer server) {
+    if (cluster.random.nextInt(3) == 0) {
+      replaceWhileCutOff(server);
+      return;
+    }
+    long startMillis = load.getTimeMillis();
     Runnable endFault = disableServer(server);
+    replaceServer(
+        server,
+        () -> {
+          endFault.run();
+          cluster.waitUntil(
+              "the replaced server's start", () -> server.isRunning() || server.isRemoved());
+          load.recordWithdrawal(server, startMillis);
+        });
+  }
+
+  private void replaceWhileCutOff(SimulatedServer server) {
+    replaceServer(server, cluster.cutOff(server, "coordinator"));
+  }
+
+  private void replaceServer(SimulatedServer server, Runnable endFault) {
     SimulatedServer successor = cluster.addSuccessor(server);
     cluster.pollUntilClear(
         () ->
@@ -148,21 +174,14 @@ final class OverlappingFaults {
 
   /** Returns the task that brings {@code server} back. */
   private Runnable disableServer(SimulatedServer server) {
-    switch (cluster.random.nextInt(3)) {
-      case 0 -> {
-        return cluster.cutOff(server, "coordinator");
-      }
-      case 1 -> {
-        server.getProcess().pause();
-        return server.getProcess()::resume;
-      }
-      default -> {
-        server.setRestartDelay(Duration.ofSeconds(1));
-        server.suspendRestarts();
-        server.losePower();
-        return server::resumeRestarts;
-      }
+    if (cluster.random.nextBoolean()) {
+      server.getProcess().pause();
+      return server.getProcess()::resume;
     }
+    server.setRestartDelay(Duration.ofSeconds(1));
+    server.suspendRestarts();
+    server.losePower();
+    return server::resumeRestarts;
   }
 
   /** Cuts {@code server} off from the coordinators, and perhaps its peers, but not the clients. */

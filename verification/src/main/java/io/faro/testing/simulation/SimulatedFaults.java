@@ -37,7 +37,7 @@ final class SimulatedFaults {
     this.load = load;
     this.upgrade = new SimulatedUpgrade(cluster);
     this.membershipFaults = new MembershipFaults(cluster, monitor, upgrade);
-    this.overlappingFaults = new OverlappingFaults(cluster, monitor, membershipFaults);
+    this.overlappingFaults = new OverlappingFaults(cluster, load, monitor, membershipFaults);
   }
 
   List<Kind> listKinds() {

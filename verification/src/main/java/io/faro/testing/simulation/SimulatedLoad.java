@@ -13,6 +13,7 @@ import io.faro.core.ShuffleKey;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Futures;
 import io.faro.testing.history.Event;
+import io.faro.testing.history.Impact;
 import io.faro.testing.history.JobContext;
 import io.faro.testing.history.RecordedJob;
 import io.faro.testing.history.RecordingClient;
@@ -28,6 +29,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -59,6 +61,7 @@ final class SimulatedLoad {
   private final List<Durability> durabilities;
   private final Map<RecordedJob, RunningShuffle> runningJobs = new LinkedHashMap<>();
   private final Map<String, List<Long>> committedAttemptIdsByJob = new HashMap<>();
+  private final Consumer<Event> history;
   private final EventLoop.Timer arrivalTimer;
   private int jobCount;
   private int nextShuffleId;
@@ -68,6 +71,7 @@ final class SimulatedLoad {
     this.cluster = cluster;
     this.random = cluster.random;
     this.durabilities = durabilities;
+    this.history = history;
     int executorCount = Math.max(MIN_EXECUTORS, cluster.getServers().size() / SERVERS_PER_EXECUTOR);
     List<RecordingClient> clients =
         IntStream.range(0, executorCount)
@@ -106,6 +110,16 @@ final class SimulatedLoad {
 
   long getTimeMillis() {
     return contexts.get(0).getTimeMillis();
+  }
+
+  /**
+   * Records that the blocks on {@code server} were out of reach from {@code startMillis} to now.
+   */
+  void recordWithdrawal(SimulatedServer server, long startMillis) {
+    Event.Interval time = new Event.Interval(startMillis, getTimeMillis());
+    history.accept(
+        new Event.Fault(
+            "withdrawn-disks", server.getName(), time, Impact.ONE_COPY_WITHDRAWN, startMillis));
   }
 
   /** Stops the arrivals, and waits until every job has read and deleted its data. */
@@ -149,12 +163,7 @@ final class SimulatedLoad {
       cluster.await("a commit", writer.commit());
       storedShuffles.add(handle.getKey());
     }
-    cluster.await(
-        "the deletions",
-        Futures.allOf(
-            IntStream.range(firstShuffleId, firstShuffleId + MASS_DELETION_COUNT)
-                .mapToObj(shuffleId -> application.deleteShuffle(shuffleId, 1))
-                .toList()));
+    cluster.await("the deletions", deleteShuffles(firstShuffleId));
     for (ShuffleKey shuffle : storedShuffles) {
       for (SimulatedServer server : cluster.getServers()) {
         cluster.pollUntilClear(
@@ -165,6 +174,20 @@ final class SimulatedLoad {
                     : server.getName() + " keeps the deleted " + shuffle);
       }
     }
+  }
+
+  /** Deletes thousands of empty shuffles at once, without waiting. */
+  void startMassDeletion() {
+    int firstShuffleId = nextShuffleId;
+    nextShuffleId += MASS_DELETION_COUNT;
+    var unused = deleteShuffles(firstShuffleId);
+  }
+
+  private CompletableFuture<Void> deleteShuffles(int firstShuffleId) {
+    return Futures.allOf(
+        IntStream.range(firstShuffleId, firstShuffleId + MASS_DELETION_COUNT)
+            .mapToObj(shuffleId -> applications.get(0).deleteShuffle(shuffleId, 1))
+            .toList());
   }
 
   void endApplications() {

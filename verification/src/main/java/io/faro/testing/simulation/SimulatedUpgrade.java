@@ -9,6 +9,7 @@ import io.faro.transport.proto.UpgradeStatus;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Upgrades the fleet through coordinator failovers, and checks how each server restarted. */
@@ -25,6 +26,14 @@ final class SimulatedUpgrade {
 
   /** Runs one upgrade. {@code crashingServer}, if any, loses power at a random time in it. */
   void run(int maxRestartSeconds, @Nullable SimulatedServer crashingServer) {
+    run(maxRestartSeconds, crashingServer, status -> {});
+  }
+
+  /** As {@link #run(int, SimulatedServer)}, and passes each polled status to {@code observer}. */
+  void run(
+      int maxRestartSeconds,
+      @Nullable SimulatedServer crashingServer,
+      Consumer<UpgradeStatus> observer) {
     List<SimulatedServer> servers = cluster.getServers();
     int[] stopCounts = servers.stream().mapToInt(SimulatedServer::getPlannedStopCount).toArray();
     Duration restartDelay = Duration.ofSeconds(cluster.draw(List.of(1, 1, 5, maxRestartSeconds)));
@@ -50,7 +59,7 @@ final class SimulatedUpgrade {
     Duration waveTime = restartDelay.multipliedBy(3).plusSeconds(30);
     Duration timeout =
         Collections.max(List.of(SimulatedCluster.WAIT_LIMIT, waveTime.multipliedBy(waveCount)));
-    cluster.pollUntilClear(timeout, () -> advanceUpgrade(crashingServer != null));
+    cluster.pollUntilClear(timeout, () -> advanceUpgrade(crashingServer != null, observer));
     for (int index = 0; index < servers.size(); index++) {
       SimulatedServer server = servers.get(index);
       int stopCount = server.getPlannedStopCount() - stopCounts[index];
@@ -64,8 +73,9 @@ final class SimulatedUpgrade {
   }
 
   /** Returns why the upgrade is not complete. Only a crash may pause it, and it is resumed. */
-  private String advanceUpgrade(boolean mayPause) {
+  private String advanceUpgrade(boolean mayPause, Consumer<UpgradeStatus> observer) {
     UpgradeStatus status = cluster.call(AdminMethods.GET_UPGRADE, Empty.getDefaultInstance());
+    observer.accept(status);
     if (status.getState() == UpgradeState.UPGRADE_STATE_PAUSED) {
       if (!mayPause) {
         throw new SimulationFailure("the upgrade paused: " + status.getPauseReason());

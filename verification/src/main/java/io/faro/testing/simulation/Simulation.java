@@ -27,6 +27,9 @@ public final class Simulation {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
   private static final int MAX_FAULTS = 4;
 
+  /** A count of the copies asks each server for each shuffle in turn, while the jobs run. */
+  private static final int MAX_FLEET_CHECK_SHUFFLES = 8;
+
   /**
    * The outcome of a run.
    *
@@ -67,6 +70,22 @@ public final class Simulation {
       long seed, int serverCount, List<String> racks, List<String> kindNames) {
     Simulation simulation = new Simulation(seed, serverCount, racks);
     return simulation.run(load -> simulation.injectFaults(load, kindNames));
+  }
+
+  /** Runs jobs during a {@link FleetUpgrade}. If {@code racks} is empty, no server declares one. */
+  public static Result runFleetUpgrade(long seed, int serverCount, List<String> racks) {
+    Simulation simulation =
+        new Simulation(seed, serverCount, racks.isEmpty() ? List.of("") : racks);
+    SimulatedCluster cluster = simulation.cluster;
+    return simulation.run(
+        load -> {
+          simulation.replicatedShuffles =
+              () -> load.listReplicatedShuffles().stream().limit(MAX_FLEET_CHECK_SHUFFLES).toList();
+          simulation.injectFault(
+              load,
+              new Kind("fleet-upgrade", Impact.MASKED, new FleetUpgrade(cluster, load)::run),
+              cluster.draw(cluster.getServers()));
+        });
   }
 
   /**

@@ -44,6 +44,11 @@ public final class SimulationScenario extends Scenario {
   @Option(names = "--crash-step", description = "Run only this step of --crash-every-step.")
   private long crashStep = -1;
 
+  @Option(
+      names = "--fleet-upgrade",
+      description = "Instead of random faults, upgrade --servers through a repair and a failover.")
+  private boolean fleetUpgrade;
+
   @Option(names = "--log", description = "Print the nodes' logs. Use it with --seeds 1.")
   private boolean log;
 
@@ -86,7 +91,12 @@ public final class SimulationScenario extends Scenario {
               + (serverCount == 0 ? "" : " --servers " + serverCount)
               + (racks.isEmpty() ? "" : " --racks " + String.join(",", racks))
               + (kindNames.isEmpty() ? "" : " --faults " + String.join(",", kindNames));
-      recordResult(options, Simulation.runFaults(runSeed, serverCount, racks, kindNames));
+      if (fleetUpgrade) {
+        recordResult(
+            options + " --fleet-upgrade", Simulation.runFleetUpgrade(runSeed, serverCount, racks));
+      } else {
+        recordResult(options, Simulation.runFaults(runSeed, serverCount, racks, kindNames));
+      }
     }
   }
 

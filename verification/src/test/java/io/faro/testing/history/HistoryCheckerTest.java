@@ -65,6 +65,17 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void withdrawnDisksExcuseOnlyALossErrorBeforeTheirReturn() {
+    Read read = newRead(LOSS);
+
+    assertThat(check(DISK, newFault(Impact.ONE_COPY_WITHDRAWN, READ_TIME), read)).isEmpty();
+    assertThat(check(DISK, newFault(Impact.ONE_COPY_WITHDRAWN, IDLE_TIME), read))
+        .containsExactly(SAVED_DATA_SURVIVES);
+    assertThat(check(newFault(Impact.ONE_COPY_WITHDRAWN, READ_TIME), read))
+        .containsExactly(SAVED_DATA_SURVIVES);
+  }
+
+  @Test
   void rejectsMissingRepeatedReorderedAndChangedBytesAfterAnyFault() {
     Fault fault = newFault(Impact.ALL_COPIES_ERASED, READ_TIME);
     assertThat(check(fault, newRead(null, FIRST))).containsExactly(EXACTLY_ONCE);

@@ -42,6 +42,9 @@ class MembershipChangeTest extends SimulationTestBase {
     "crash-while-cut-off, 4, a b, 2",
     "disk-fault-in-repair, 4, a b, 2",
     "disk-fault-in-decommission, 4, a, 2",
+    "removed-while-cut-off, 4, a, 4",
+    "replaced-by-name, 4, a, 4",
+    "replaced-in-repair, 4, a, 2",
     "replaced-in-decommission, 4, a, 2"
   })
   void everyBlockHasTwoIndependentCopiesWhenTheStatusSaysSo(

@@ -59,6 +59,11 @@ class SimulationTest extends SimulationTestBase {
   }
 
   @Test
+  void upgradesAFleetThroughARepairAndASlowFailover() {
+    assertThat(Simulation.runFleetUpgrade(1, 60, List.of()).problems()).isEmpty();
+  }
+
+  @Test
   void replaysASeedExactly() {
     for (long seed = 1; seed <= 8; seed++) {
       assertThat(Simulation.runFaults(seed, 0, List.of(), List.of()))
