@@ -9,6 +9,6 @@ That peer had checked its groups before the block arrived, and had no reason to 
 
 **What failed on the way.** Deciding by the state of the disks misses a damaged run on a disk that has passed its probe, which was this seed's case.
 
-**Test.** `RepairTargetTest.copyFromTheCacheOfAFailedDiskGetsAnotherCopy`.
+**Test.** `RepairTargetTest.copyFromTheCacheOfAFailedDiskGetsAnotherCopy`, which fails with the fix reverted.
 
 **Cost.** While a disk is failed or missing, a pass lists its group twice.

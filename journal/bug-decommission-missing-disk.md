@@ -10,6 +10,7 @@ unscanned segment is not `drained`. A plain `faro disk drain` of a missing disk,
 
 **On the way.** The first version also counted the byte while a failed flush copies blocks away. That would have refused the lock under which a dead disk is replaced.
 
-**Tests.** `DiskFaultRepairTest.aDecommissionDoesNotFinishWhileADiskHidesBlocks`, `MembershipTest.serverWithAMissingDiskIsNotDecommissioned`, `HiddenBlocksTest`.
+**Tests.** `DiskFaultRepairTest.aDecommissionDoesNotFinishWhileADiskHidesBlocks`, `MembershipTest.serverWithAMissingDiskIsNotDecommissioned`, `HiddenBlocksTest`,
+whose `aDiskWithAnUnscannedSegmentIsNotDrained` covers the state that a review had questioned.
 
 **Cost.** A server with a dead disk needs `faro disk drain --force` before its decommission can finish. `DiskRequest` has one more field.

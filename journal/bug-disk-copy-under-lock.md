@@ -8,11 +8,15 @@
 without a leader anyway, so this wait adds no dependency. The coordinator keeps the number inside the recorded registration, which an older leader replaces as a whole.
 
 **What failed on the way.** The token first changed under any leader. A reviewer (a model) showed that a leader of 0.2.0 then paused the rollback of a canary that had been locked.
-It now changes only if the leader says that it records the number (`PlannedRestartTest.stopAfterAResumeNames...`).
+It now changes only if the leader says that it records the number (`PlannedRestartTest.stopAfterAResumeNames...`, which fails without that).
 
-**What remains.** Under a leader before 0.2.1 the bug is unchanged. A copy from a planned stop passes as current if the next process never reached a leader, took writes, and was then restored from that copy
-(`diskCopyFromBeforeAnUnregisteredProcessStartsARepair`, expected to fail).
+**Under a leader before 0.2.1,** the checkpoint of a lock names no token, and the exit writes one that does. A copy from the lock then looks like a crash (`EarlierLeaderTest.diskCopyFromALockIsNotCurrent`).
+Registering a new incarnation at each resume was rejected: `release --after-restart` would take it for the restart.
+
+**What remains.** A copy from a lock under a leader of 0.2.1 names the incarnation. After a rollback of the coordinators, an earlier leader accepts it as current, because it compares only those two values.
+The restored process cannot know its later history, so only that leader's code could refuse it (`diskCopyFromALockOfALaterLeader...`, expected to fail).
+A copy from before an unregistered process has [its own fix](bug-copy-on-unregistered-process.md).
 
 **Tests.** `ServerIdentityTest.diskCopyFromAMaintenanceLockStartsARepair` failed before. `plannedRestartAfterAMaintenanceLockStartsNoRepair` guards the normal case.
 
-**Cost.** One round trip and one log entry for each resume. 
+**Cost.** One round trip and one log entry for each resume. Under an earlier leader, a locked stop writes two checkpoints, and a power cut under the lock starts a repair and fails the verification.

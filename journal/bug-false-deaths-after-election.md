@@ -12,4 +12,4 @@ are really down, the leadership rotates for ever, and each election restarts all
 
 **Test.** `FleetSilenceTest`, which failed before.
 
-**Cost.** If more than 20 servers fail together with the leader, their repair starts after 20 to 60 s instead of 10 s.
+**Cost.** If more than 20 servers fail together with the leader, and [no peers confirm it](bug-majority-loss-starts-no-repair.md), their repair starts after 20 to 60 s instead of 10 s.

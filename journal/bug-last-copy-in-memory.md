@@ -12,6 +12,6 @@ The first version never counted a peer before 0.2.1, which cannot confirm. A rev
 Such a peer's listing now counts after one complete synced pass (`SyncedGroupsTest`). Counting it at once for `disk` groups was wrong: another reviewer, a model, lost a block
 that a peer with a hung disk listed before its sync.
 
-**Tests.** `RepairTargetTest.decommissionCountsTheLastCopyOnlyOnDisk` and `failedFlushCountsTheLastCopyOnlyOnDisk`. Both failed before.
+**Tests.** `RepairTargetTest.decommissionCountsTheLastCopyOnlyOnDisk` and `failedFlushCountsTheLastCopyOnlyOnDisk`. Both failed before. `SyncedGroupsTest` fails with its fix reverted.
 
 **Cost.** Two additive fields. A peer before 0.2.1 never confirms, so it gets one synced duplicate of the `replicated` blocks that it already has.

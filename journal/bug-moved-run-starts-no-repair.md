@@ -7,6 +7,6 @@ But a failed disk is also emptied: a run that became readable was moved to anoth
 
 **Fix.** A batch that moves a run which had failed a read reports the return of blocks.
 
-**Test.** `HiddenBlocksTest.aRunThatIsMovedAfterAFailedReadStartsAnotherRepair`.
+**Test.** `HiddenBlocksTest.aRunThatIsMovedAfterAFailedReadStartsAnotherRepair`, which fails with the fix reverted.
 
 **Cost.** Each such batch raises the repair epoch, at most once for each heartbeat.

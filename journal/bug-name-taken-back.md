@@ -14,7 +14,14 @@ A running process may register again over one at its own address that never sent
 
 **What failed on the way.** The review's rule by disk ids admits the old host whenever the successor is dead, and has to follow disks that are added or drained. A map version needs neither.
 
+**Disks without the file.** Two more testers (models) got past the check with disks that were read-only, had all been exchanged, or had run only 0.2.0. The file is now read from failed disks too, and written to each
+added one (`SavedMembersTest`). Without it, a process at the address of a replaced server counts as that server (`replacedHostWithoutAWritableMap...`).
+
+**Under a leader before 0.2.1,** only that leader's code could help. It gives the name to any process while it has no live heartbeat. The old host could read the map first, and would find its id at an unknown address
+with a higher epoch. A rightful server sees the same if it ran an earlier version, or crashed, at another address in between, and must not lock itself out
+(`EarlierLeaderTest.replacedHostDoesNotTakeItsNameBack`, expected to fail). By the code, a displaced server of 0.2.1 learns of it from its peers and copies its blocks to the members.
+
 **Tests.** `ServerIdentityTest.replacedHostDoesNotTakeItsNameBack` and `duplicateNameWinsNeitherAFailoverNorAPlannedRestart` failed before. `earlierDisksReturnAtTheSameAddress` guards the exception.
 `MembershipTest.repairEpochRisesAfterCrashLostBlocksAndEmptyDisks` took the name of a server that was not dead; it now waits for the death.
 
-**Cost.** A replacement at a new address waits for `dead-timeout`, for `restart-timeout` after a planned stop, or for `server remove --force`. Disks that only a version before 0.2.1 has used are not recognized as replaced.
+**Cost.** A replacement at a new address waits for `dead-timeout`, for `restart-timeout` after a planned stop, or for `server remove --force`. Disks without the file are not recognized at a new address, or after 48 later removals and replacements.

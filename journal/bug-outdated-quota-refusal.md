@@ -6,6 +6,6 @@
 
 **Fix.** A server drops its refusals when a peer has a newer cluster map, which shows that a leader works and that the others enforce the quota. A timeout would also lift all quotas in an outage of the coordinators.
 
-**Test.** `CutOffServerTest`.
+**Test.** `CutOffServerTest`, which fails with the fix reverted.
 
 **Cost.** The refusal lasts until the server is declared dead, about 11 s. It then enforces no quota until it reaches a leader.

@@ -3,7 +3,7 @@
 **Found by** independent testers (models), with `storage/write-below-mount-point`, `replace-dead-disk`, `replace-drained-disk`, `unmount-drained-disk`, `add-foreign-disk`,
 `add-disk-alias` and `guards/disk-drain-reaches-other-cluster`. Writes landed below a mount point, and the documented disk replacement did not work.
 
-**Causes.** The check of a mount accepted any `identity`, and a new list of disks was written without it. `faro disk add` of a known path inspected nothing. A drained disk
+**Causes.** The check of a mount accepted any `identity`, so a batch could be acknowledged on another disk at that path, and a new list of disks was written without it. `faro disk add` of a known path inspected nothing. A drained disk
 stayed locked. Opening the lock file through a symbolic link released the process's POSIX lock. The disk commands trusted an address.
 
 **Fix.** The disk id is checked around each batch and checkpoint, and before an identity is written. A mismatch or a finished drain unlocks the disk. `faro disk add` inspects what is

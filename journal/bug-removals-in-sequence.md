@@ -7,9 +7,10 @@
 
 **Fix.** The leader answers `UNAVAILABLE` for a live server that had finished once, so the command retries until the check ends or its timeout expires.
 
-Two leads in the same command were also real. A repeated removal of a server with a numeric name removed the server with that id; such an id is now refused as an id.
-A server whose new id a recovery had lost was refused without a remedy; the message now names the command.
+Two leads in the same command were also real. A repeated removal of a server with a numeric name removed the server with that id; such an id is now refused as an id, also if it is issued later.
+A server whose new id a recovery had lost was refused without a remedy; the message now names the command. It is not admitted automatically: directories hold no name,
+so the leader cannot tell it from another server's disks under the wrong name, and a recovery is documented not to replay removals.
 
-**Tests.** The three of `ServerRemovalTest`, which failed before.
+**Tests.** `ServerRemovalTest`, each of whose tests fails without its fix.
 
 **Cost.** One additive field in the Raft state. A new leader does not know that the server had finished, and refuses until its check ends.

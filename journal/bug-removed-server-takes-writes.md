@@ -16,10 +16,16 @@ Clients with an older map wrote to a process that had booted after its removal, 
 servers would be marked, and each `disk` slice would go to a second server or search the fleet. It would not help released clients either. The mark therefore depends on the peers, and is in the phase notice,
 where it steers the selection. A marker file for a finished decommission was not needed.
 
-**What remains.** A client that reaches only an isolated, removed server still writes to it. Its blocks are copied when the partition ends; a reader with a current map gets `DataLossException` until then
-(`readWaitsForTheCopyFromARemovedServer...`, expected to fail). The same holds for the seconds in which any removed server copies its older `disk` blocks. The simulation's removals and replacements
-therefore allow a loss error with `disk` durability, and only the tests below check those blocks.
+Two more testers (models) found gaps. The `members` file was not saved again after `coordinator recover`, and a map from before a recovery cannot prove a removal (`removedHostThatBoots...`, second variant).
+And a client of 0.2.0 keeps its connection to a replaced process. Its writes are now checked if a watched server was replaced after its application began (`RepairTest.writeWithoutAFailureHashIsCheckedIfIts...`).
+With `disk` durability there is no other holder, so only that client's code could avoid the replaced process.
+
+**What no fix can prevent.** A client that reaches only an isolated, removed server still writes to it. Both see exactly what they would see if all other nodes were down, and then the write must succeed
+(`lastServerTakesWritesWithoutAnyOtherNode`). The block is on that server's disk, which copies it before it exits, and [readers wait for that](bug-read-before-removed-server-exits.md).
+
+For the same reason a start cannot take writes at once: until an answer or a timeout, a removed server sees what a member sees in an outage. The wait was always 3 to 5 s. It now ends with the first round,
+after 1 s, if half of the peers answer and one of them has its map from a leader (`serverThatStartsWithoutALeader...`). Any peer would not do: two removed hosts that boot together would vouch for each other.
 
 **Tests.** In `ServerIdentityTest`: the five tests from `serverThatIsCutOff...` to `removedHostThatBoots...`, which failed before, and `lastServerTakesWritesWithoutAnyOtherNode`.
 
-**Cost.** Without a leader, a restarted server refuses writes for 3 to 5 s. A removed server runs until its copy ends, or has stalled for 5 minutes. One additive file and one field.
+**Cost.** Without a leader, a restarted server refuses writes for 1 s, or for 3 to 5 s if no peer has heard one. A removed server runs until its copy ends, or has stalled for 5 minutes. One additive file and one field.

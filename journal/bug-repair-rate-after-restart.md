@@ -6,6 +6,6 @@
 
 **Fix.** The answer to a repair's push has the peer's bandwidth, which a process uses until it has flushed 4 MiB itself. Running unthrottled instead would fill the buffers of peers with slow disks.
 
-**Test.** `CopyThrottleTest`.
+**Test.** `CopyThrottleTest`, which fails with the fix reverted.
 
 **Cost.** One additive field. If the peers have not written since their start either, the rate rises only with their first flush.

@@ -10,7 +10,8 @@
 
 **What remains.** A large read waits until each application that has just become slow has had one response.
 
-**Tests.** `RangeReadTest.servesASmallReadWhileLargeReadsHoldAllOtherMemory` and `MemoryBudgetTest.slowApplicationsLeaveHalfOfTheMemoryToTheOthers`.
+**Tests.** The first of these passed without the eighth for small responses, because its read fitted into a gap. `ReadAdmissionTest` was added, and fails without it. The second fails without the slow applications' half.
+`RangeReadTest.servesASmallReadWhileLargeReadsHoldAllOtherMemory` and `MemoryBudgetTest.slowApplicationsLeaveHalfOfTheMemoryToTheOthers`.
 `aStreamOfSmallRequestsDoesNotStarveALargeOne` now also asserts that its 834 releases are the exact number, which follows from the documented factor of 16.
 
 **Cost.** Large reads have 7/8 of their former memory. Throughput was not measured.

@@ -1,0 +1,18 @@
+# A disk copy from before an unregistered process passed as current
+
+**Found by** a model, as the remainder of [the disk copy under a lock](bug-disk-copy-under-lock.md). A server stopped as planned, started without a leader, took writes, and was restored from a copy of that stop.
+Its registration was clean, and the blocks had one copy under a clean status.
+
+**Cause.** The coordinators notice a rollback by comparing the checkpoint with the last process that they know. They never knew this one.
+
+**Fix.** A copy on a process that has not registered does not count. The process says so in its phase notice. A writer then has the other holder check the group, as for a copy on a dead server.
+That holder adds a copy on a registered server, or keeps the group pending until the process, or its successor, has registered. An unregistered sender of repair copies has the receiver check too.
+
+Two passes still count such a process. A last copy cannot be repaired in any case. A failed flush must finish without a leader, and its server's next start has all groups checked.
+
+**Rejected.** The coordinators cannot tell this history from an ordinary restart, so they would have to check all groups after each one.
+Having the process make two more copies, or tell its peers, fails if it is cut off from them or stops first.
+
+**Test.** `ServerIdentityTest.diskCopyFromBeforeAnUnregisteredProcessStartsARepair`, which was expected to fail, now also with peers that reach no server for a while.
+
+**Cost.** One additive field, and one request for each new repair connection. While the coordinators are down, writes to a restarted server get a third copy. Clients before 0.2.1 do not ask for the check.
