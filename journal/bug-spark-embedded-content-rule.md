@@ -11,6 +11,7 @@ RDDs for old results at any later time, and a stage without a shuffle, which can
 
 **Fix.** The guess is gone. When a job has finished whose result Spark embeds, the shuffles below it are marked. If a marked shuffle changes, every job that depends on it fails.
 Any wrong combination needs the new content, so one of its jobs has that shuffle in its lineage, however the old content got there.
+A job that would embed content which has already changed fails instead.
 
 **What failed.** The call site of the counting job does not identify `zipWithIndex`: `setCallSite` replaces it, and PySpark sets none while another thread is in an action. The JVM's job is now recognized by its
 scope, and PySpark's also by its pickled function. A function above 1 MiB in such a thread is still missed, and so is any value that the program itself carries between actions.
@@ -19,3 +20,4 @@ scope, and PySpark's also by its pickled function. A function above 1 MiB in suc
 The order of a Python dict was reported as ignored too. It has counted since `c01940d`, which `PickleHasherTest` checks.
 
 **Cost.** After such a change, jobs that contain no old result fail too, until the shuffled Dataset or RDD is created again.
+Spark runs a collected `orderBy(...).limit(...)` in an operator's scope, like a subquery, so it marks its shuffles too.

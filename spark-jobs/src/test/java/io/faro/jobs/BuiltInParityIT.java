@@ -199,6 +199,21 @@ class BuiltInParityIT {
         .join();
   }
 
+  @Test
+  void accountsForTheKryoInstanceOfEachStream() {
+    spark
+        .submitToExecutors(
+            Map.of("spark.serializer", UnrelocatableSerializer.class.getName()),
+            (session, context) ->
+                // One instance for each partition takes 600 MB, and the heap has 512 MiB.
+                assertThat(
+                        Datasets.shuffle(createIntegers(context, 12_000, 1), 12_000)
+                            .coalesce(2)
+                            .count())
+                    .isEqualTo(12_000))
+        .join();
+  }
+
   private static Map<Integer, Integer> createTable(int id) {
     Map<Integer, Integer> table = new HashMap<>();
     IntStream.range(1000, 1200).forEach(key -> table.put(key, key + id));

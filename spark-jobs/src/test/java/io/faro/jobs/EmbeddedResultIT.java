@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.api.java.JavaFutureAction;
@@ -172,6 +173,25 @@ class EmbeddedResultIT {
           }
           assertThat(sizes.collectAsList()).isEqualTo(rows);
           assertThat(copy.collectAsList()).isEqualTo(rows);
+        });
+  }
+
+  @Test
+  void failsCheckpointThatFinishesAfterItsInputHasChanged() throws IOException {
+    Gate gate = new Gate(environment.createDirectory());
+    spark.runApplication(
+        Map.of("spark.master", "local[8]"),
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          JavaRDD<Integer> checkpointed = waitAfterReading(ids, gate);
+          checkpointed.rdd().localCheckpoint();
+          CompletableFuture<Long> count = CompletableFuture.supplyAsync(checkpointed::count);
+          gate.awaitArrivals(4, count);
+          loseFirstShuffle(context);
+          List<Integer> newIds = ids.collect();
+          gate.open();
+          assertThatThrownBy(count::join).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertThat(checkpointed.collect()).isEqualTo(newIds);
         });
   }
 

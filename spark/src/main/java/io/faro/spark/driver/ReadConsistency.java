@@ -105,12 +105,11 @@ final class ReadConsistency {
     if (state.sequence != null) {
       try {
         state.sequence.recordResult(version);
+        if (((ResultStage) stage).activeJob().exists(ReadConsistency::lacksOneTask)) {
+          markEmbedded(listContents(state.embeddedShuffleIds), version);
+        }
       } catch (ContentConflictException e) {
         abortJobs(stage, e);
-        return;
-      }
-      if (((ResultStage) stage).activeJob().exists(ReadConsistency::lacksOneTask)) {
-        listContents(state.embeddedShuffleIds).forEach(content -> content.markEmbedded(version));
       }
     } else if (stage instanceof ShuffleMapStage mapStage
         && mapStage.shuffleDep().shuffleId() == shuffle.getId()) {
@@ -144,6 +143,19 @@ final class ReadConsistency {
           EmbeddedContent.listShuffleIds((ResultStage) stage, lineage, findProperties(stage));
     }
     cachedRdds.prepareAttempt(stage, lineage, rdd -> Objects.requireNonNull(versions.get(rdd)));
+  }
+
+  /** Throws if another job has found a change while the tasks of {@code version} were running. */
+  private static void markEmbedded(List<ShuffleContent> contents, ContentChange version) {
+    for (ShuffleContent content : contents) {
+      if (content.getLastChange().sequence() > version.sequence()) {
+        throw new ContentConflictException(
+            content
+                .getLastChange()
+                .describeConflict("the tasks of this job have read", "Run the job again"));
+      }
+    }
+    contents.forEach(content -> content.markEmbedded(version));
   }
 
   private static boolean lacksOneTask(ActiveJob job) {

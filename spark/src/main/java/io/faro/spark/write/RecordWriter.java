@@ -6,6 +6,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryMode;
 import org.apache.spark.memory.TaskMemoryManager;
+import org.apache.spark.serializer.JavaSerializer;
 import org.apache.spark.serializer.Serializer;
 import org.apache.spark.serializer.SerializerInstance;
 import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
@@ -21,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Any thread of the task may make it spill, such as the one that feeds a Python worker.
  */
 final class RecordWriter extends MemoryConsumer {
-  /** An estimate of a stream's own buffers and tables. */
-  private static final int STREAM_BYTES = 4 << 10;
+  /** An estimate of the buffers and tables of a Java serialization stream. */
+  private static final int JAVA_STREAM_BYTES = 4 << 10;
+
+  /** The same for other serializers. A stream of Kryo has its own instance of about 50 KiB. */
+  private static final int OTHER_STREAM_BYTES = 64 << 10;
 
   /** The first streams are not reserved, so every task makes progress. */
   private static final int STREAMS_PER_RESERVATION = 256;
@@ -38,6 +42,7 @@ final class RecordWriter extends MemoryConsumer {
 
   private final SerializerInstance serializerInstance;
   private final boolean relocatable;
+  private final long bytesPerStream;
   private final ContentDigest digest;
   private final ChunkEncoder encoder;
   private final PartitionedBuffer buffer;
@@ -66,6 +71,8 @@ final class RecordWriter extends MemoryConsumer {
     super(memoryManager, MemoryMode.ON_HEAP);
     this.serializerInstance = serializer.newInstance();
     this.relocatable = serializer.supportsRelocationOfSerializedObjects();
+    this.bytesPerStream =
+        serializer instanceof JavaSerializer ? JAVA_STREAM_BYTES : OTHER_STREAM_BYTES;
     this.digest = digest;
     this.encoder = encoder;
     int heapFactor = relocatable ? 1 : HEAP_BYTES_PER_REFERENCED_BYTE;
@@ -100,7 +107,7 @@ final class RecordWriter extends MemoryConsumer {
 
   private ContentDigest.RecordStream openStream(int partition) throws IOException {
     if (streamCount >= streamCapacity) {
-      if (reserveMemory(STREAMS_PER_RESERVATION * STREAM_BYTES)) {
+      if (reserveMemory(STREAMS_PER_RESERVATION * bytesPerStream)) {
         streamCapacity += STREAMS_PER_RESERVATION;
       } else {
         drainBuffer(false);
