@@ -11,4 +11,4 @@ Recording the map version in the commit was rejected: repair can move blocks to 
 **Tests.** `LossProofTest.reportsNoLossFromAMapThatNoLeaderHasConfirmed` and `reportsALossOnceALeaderHasConfirmedTheMap`, and `LossEvidenceTest.reportsTheAgeOfItsMap`.
 
 **Cost.** One additive field. A real loss is reported up to a heartbeat and a map refresh later, about 1.5 s. Without a leader it gives `DataUnavailableException` after `read.timeout`,
-since the membership cannot be known then. The map of a server of an earlier version still counts as current.
+since the membership cannot be known then. For servers of an earlier version, [the client asks the leader](bug-map-without-age.md).

@@ -9,7 +9,6 @@ such as a lack of CPU, that order is random. In a test that pauses 20 servers an
 The first version counted only silences of 750 ms, and missed spares whose connection had been opening for less. A connection that takes over 250 ms to open now counts too.
 Pings keep the longer limit: with the shorter one, a spare on a slow link would never be ready.
 
-**Test.** `SlowFleetTest`. The original run was not repeated, because the machine was never idle enough for its control.
-Answers that are spread over more than 500 ms can still scatter a group.
+**Test.** `SlowFleetTest`. This did not fix the original run, which had [another cause](bug-split-storm.md).
 
 **Cost.** A redirect to a spare takes 500 ms longer if that spare was silent or slow to connect.

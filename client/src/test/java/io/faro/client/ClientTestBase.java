@@ -3,15 +3,22 @@ package io.faro.client;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.testing.support.Scheduler;
 import io.faro.testing.support.SimulatedNetwork;
 import io.faro.testing.support.SimulatedProcess;
+import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
+import io.faro.transport.proto.ClusterMapResponse;
+import io.faro.transport.rpc.RpcServer;
+import io.faro.transport.rpc.RpcService;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,6 +55,7 @@ abstract class ClientTestBase {
   final Map<Integer, Map<Long, String>> writtenStreams = new TreeMap<>();
 
   private final List<FaroClient> otherClients = new ArrayList<>();
+  private final List<Address> coordinatorAddresses = new ArrayList<>();
 
   @AfterEach
   void checkBuffersAreReleased() {
@@ -82,8 +90,30 @@ abstract class ClientTestBase {
             new ShuffleSpec(SHUFFLE_ID, 4, 0, durability),
             pinnedServerIds,
             keyRing.issue(Principal.ofApplication(APPLICATION_ID)),
+            coordinatorAddresses,
             clusterMap.getVersion(),
             ProtoConversions.encodeClusterMap(clusterMap));
+  }
+
+  /** Starts a coordinator that serves only the cluster map. Later handles name it. */
+  SimulatedProcess startMapCoordinator() {
+    Address address = new Address("coordinator" + coordinatorAddresses.size(), 1);
+    coordinatorAddresses.add(address);
+    SimulatedProcess process = new SimulatedProcess(scheduler, address.host());
+    RpcService service =
+        new RpcService().handle(Methods.GET_CLUSTER_MAP, call -> call.respond(newMapResponse()));
+    try {
+      new RpcServer(process, network.attach(process), () -> keyRing, service).listen(address);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return process;
+  }
+
+  ClusterMapResponse newMapResponse() {
+    return ClusterMapResponse.newBuilder()
+        .setMemberList(ProtoConversions.encodeClusterMap(clusterMap))
+        .build();
   }
 
   /** Gives the servers a new cluster map, which lists the current {@link #servers}. */

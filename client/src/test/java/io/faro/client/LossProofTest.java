@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
+import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.LocateResponse;
 import java.lang.management.ManagementFactory;
@@ -87,6 +88,51 @@ class LossProofTest extends ClientTestBase {
     servers.forEach(server -> server.outdatedMapResponse = null);
 
     assertComplete(read, Duration.ofSeconds(2));
+  }
+
+  @Test
+  void hasTheLeaderConfirmAMapThatHasNoAge() {
+    startMapCoordinator().pause();
+    SimulatedProcess leader = startMapCoordinator();
+    leader.pause();
+    startCluster(3);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.outdatedMapResponse = ClusterMapResponse.getDefaultInstance());
+    servers.add(new ScriptedServer(this, 4));
+    publishClusterMap();
+    getServer(4).blocks.addAll(getServer(1).blocks);
+    servers.subList(0, 3).forEach(server -> server.blocks.clear());
+    RecordedRead read = startRead(newOtherClient());
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    leader.resume();
+
+    assertComplete(read, Duration.ofSeconds(7));
+  }
+
+  /** The two runs differ only in the disks of a server that is down, and that no writer used. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsALossOnlyWhenTheLastServerReturnsWithoutTheBlocks(boolean hasRepairedCopy) {
+    startCluster(5);
+    commitAttempt(0, 100);
+    getServer(5).blocks.addAll(hasRepairedCopy ? getServer(1).blocks : List.of());
+    getServer(5).stop();
+    servers.subList(0, 4).forEach(server -> server.blocks.clear());
+    assertThat(
+            awaitFailure(
+                startRead(client).result, Duration.ofSeconds(120), DataUnavailableException.class))
+        .hasMessageContaining("partition 0");
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(90));
+
+    getServer(5).start();
+
+    if (hasRepairedCopy) {
+      assertComplete(read, SECOND);
+    } else {
+      awaitFailure(read.result, SECOND, DataLossException.class);
+    }
   }
 
   @Test
@@ -175,6 +221,24 @@ class LossProofTest extends ClientTestBase {
     CompletableFuture<long[]> search = client.findMissingAttempts(handle, newRequest(0, 4), SECOND);
 
     assertThat(await(search, Duration.ofSeconds(70))).containsExactly(0);
+  }
+
+  @Test
+  void aSearchWithoutATimeoutFindsTheServersThatReplacedAllOfItsHandle() {
+    startMapCoordinator();
+    startCluster(3);
+    commitAttempt(0, 100);
+    ScriptedServer successor = new ScriptedServer(this, 4);
+    successor.blocks.addAll(getServer(1).blocks);
+    servers.forEach(ScriptedServer::stop);
+    servers.clear();
+    servers.add(successor);
+    publishClusterMap();
+
+    CompletableFuture<long[]> search =
+        newOtherClient().findMissingAttempts(handle, newRequest(0, 4), Duration.ZERO);
+
+    assertThat(await(search, SECOND)).isEmpty();
   }
 
   @Test

@@ -11,7 +11,6 @@ import io.faro.core.block.RangeFilter;
 import io.faro.core.block.RangeSummarizer;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.Methods;
-import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.CorruptionReport;
@@ -145,12 +144,7 @@ final class ScriptedServer {
                 Methods.GET_CLUSTER_MAP,
                 call ->
                     call.respond(
-                        outdatedMapResponse != null
-                            ? outdatedMapResponse
-                            : ClusterMapResponse.newBuilder()
-                                .setMemberList(
-                                    ProtoConversions.encodeClusterMap(cluster.clusterMap))
-                                .build()))
+                        outdatedMapResponse != null ? outdatedMapResponse : newMapResponse()))
             .handle(
                 Methods.REPORT_CORRUPTION,
                 call -> {
@@ -263,6 +257,13 @@ final class ScriptedServer {
           }
           return PushResponse.newBuilder().setCongested(true).build();
         };
+  }
+
+  private ClusterMapResponse newMapResponse() {
+    ClusterMapResponse response = cluster.newMapResponse();
+    return cluster.hasPreviousVersionServers()
+        ? response
+        : response.toBuilder().setConfirmationAgeMillis(0).build();
   }
 
   private PhaseNotice newPhaseNotice() {

@@ -47,6 +47,17 @@ class WriteDiagnosisTest extends ClientTestBase {
   }
 
   @Test
+  void savesADiskCopyOnTheLastServerWithSpace() {
+    startCluster(6);
+    servers.subList(0, 5).forEach(ScriptedServer::fillDisks);
+
+    commitAttempt(0, 100);
+
+    assertThat(listHolderIds()).containsExactly(6);
+    assertThat(getServer(6).pushes).anyMatch(push -> push.getSync());
+  }
+
+  @Test
   void waitsForARestartingServerWhileTheDisksOfTheOthersAreFull() {
     startCluster(4);
     servers.subList(0, 3).forEach(ScriptedServer::fillDisks);

@@ -10,12 +10,15 @@ import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the cluster map from the coordinators while no server answers, because every address that
- * the client knows may be outdated. Confined to the client's loop.
+ * the client knows may be outdated, and when the servers cannot say how old theirs is. Confined to
+ * the client's loop.
  */
 final class CoordinatorMapSource {
   /** Every executor asks during an outage of the fleet, so the interval doubles up to this. */
@@ -23,12 +26,20 @@ final class CoordinatorMapSource {
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration MIN_CONFIRMATION_INTERVAL = Duration.ofMillis(500);
+
   private final ClientContext context;
   private final RpcClient rpcClient;
   private final List<Address> addresses;
   private @Nullable CoordinatorClient coordinators;
+
+  /** It outlives {@link #reset}, so that a request can move on from a silent coordinator. */
+  private @Nullable CoordinatorClient confirmer;
+
   private int failedRefreshCount;
   private boolean requesting;
+  private boolean confirming;
+  private long confirmationEndNanos;
 
   CoordinatorMapSource(ClientContext context, RpcClient rpcClient, List<Address> addresses) {
     this.context = context;
@@ -45,25 +56,53 @@ final class CoordinatorMapSource {
       return;
     }
     if (coordinators == null) {
-      coordinators =
-          new CoordinatorClient(rpcClient, context.loop(), addresses, Notification.Listener.NONE);
+      coordinators = newCoordinatorClient();
     }
     requesting = true;
-    context.metrics().add(ClientMetrics.Counter.COORDINATOR_REQUESTS, 1);
-    ClusterMapRequest request =
-        ClusterMapRequest.newBuilder()
-            .setKnownVersion(knownVersion)
-            .setClusterId(rpcClient.credential().get().getClusterId())
-            .build();
     context.runOnCompletion(
-        coordinators
-            .call(Methods.GET_CLUSTER_MAP, request, REQUEST_TIMEOUT)
-            .thenApply(response -> ProtoConversions.decodeClusterMap(response.getMemberList())),
+        requestMap(coordinators, knownVersion),
         (clusterMap, failure) -> {
           requesting = false;
           if (failure == null) {
             onMap.accept(clusterMap);
           }
+        });
+  }
+
+  /** As {@link #fetchMap}, unless such a request is pending or has just ended. */
+  void confirmMap(long knownVersion, ObjLongConsumer<ClusterMap> onMap) {
+    if (!confirming && context.hasElapsed(confirmationEndNanos, MIN_CONFIRMATION_INTERVAL)) {
+      confirming = true;
+      fetchMap(
+          knownVersion,
+          onMap,
+          () -> {
+            confirming = false;
+            confirmationEndNanos = context.getNanos();
+          });
+    }
+  }
+
+  /**
+   * Passes the leader's map and the time of the request to {@code onMap}, if it answers. Then runs
+   * {@code onDone}, in a later task.
+   */
+  void fetchMap(long knownVersion, ObjLongConsumer<ClusterMap> onMap, Runnable onDone) {
+    if (addresses.isEmpty()) {
+      context.loop().execute(onDone);
+      return;
+    }
+    if (confirmer == null) {
+      confirmer = newCoordinatorClient();
+    }
+    long requestNanos = context.getNanos();
+    context.runOnCompletion(
+        requestMap(confirmer, knownVersion),
+        (clusterMap, failure) -> {
+          if (failure == null) {
+            onMap.accept(clusterMap, requestNanos);
+          }
+          onDone.run();
         });
   }
 
@@ -74,5 +113,28 @@ final class CoordinatorMapSource {
       coordinators.close();
       coordinators = null;
     }
+  }
+
+  void close() {
+    reset();
+    if (confirmer != null) {
+      confirmer.close();
+    }
+  }
+
+  private CoordinatorClient newCoordinatorClient() {
+    return new CoordinatorClient(rpcClient, context.loop(), addresses, Notification.Listener.NONE);
+  }
+
+  private CompletableFuture<ClusterMap> requestMap(CoordinatorClient client, long knownVersion) {
+    context.metrics().add(ClientMetrics.Counter.COORDINATOR_REQUESTS, 1);
+    ClusterMapRequest request =
+        ClusterMapRequest.newBuilder()
+            .setKnownVersion(knownVersion)
+            .setClusterId(rpcClient.credential().get().getClusterId())
+            .build();
+    return client
+        .call(Methods.GET_CLUSTER_MAP, request, REQUEST_TIMEOUT)
+        .thenApply(response -> ProtoConversions.decodeClusterMap(response.getMemberList()));
   }
 }

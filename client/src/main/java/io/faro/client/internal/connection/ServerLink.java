@@ -95,6 +95,9 @@ public final class ServerLink {
   private long slowReadNanos;
   private boolean wasSilent;
 
+  /** Whether the server has drained since it was last up. */
+  private boolean drained;
+
   /** When the server last answered a probe after a silence. */
   private long recoveryNanos;
 
@@ -145,9 +148,12 @@ public final class ServerLink {
     return state == State.DRAINING || state == State.DOWN;
   }
 
-  /** Returns whether no failure is known, but a probe has been unanswered for {@code minAge}. */
+  /**
+   * Returns whether no failure is known, but a probe has been unanswered for {@code minAge} while
+   * answers are not generally late.
+   */
   public boolean isSuspected(Duration minAge) {
-    return !hasFailed() && !isResponsive() && isProbePending(minAge);
+    return !hasFailed() && !isResponsive() && isProbePending(minAge) && !table.areAnswersLate();
   }
 
   /** Returns whether the server says that it would not hear of its removal from the cluster. */
@@ -500,6 +506,9 @@ public final class ServerLink {
         notice -> {
           if (probeGeneration == generation) {
             lacksSocket = false;
+            if (isProbePending(RECHECK_TIMEOUT)) {
+              context.lateServers().recordLateAnswer(this, context.getNanos());
+            }
             if (wasSilent || isProbePending(RESPONSIVE_PERIOD)) {
               wasSilent = false;
               recoveryNanos = context.getNanos();
@@ -576,8 +585,12 @@ public final class ServerLink {
     lastProblem = description;
     if (newState == State.DOWN && isProbePending(RESPONSIVE_PERIOD)) {
       wasSilent = true;
-      table.recordTimeout();
+      // A restarted server is slow while all clients connect, which says nothing about the others.
+      if (!drained && member.status() != Member.Status.MAINTENANCE) {
+        table.recordTimeout();
+      }
     }
+    drained = newState == State.DRAINING || (drained && newState != State.UP);
     if (newState != state) {
       boolean hadFailed = hasFailed();
       state = newState;

@@ -55,6 +55,10 @@ public final class ServerTable {
   private boolean closed;
   private long lastRefreshNanos;
   private long mapConfirmationNanos;
+
+  /** Whether a server before version 0.2.1, which reports no age of its map, has answered. */
+  private boolean sawMapWithoutAge;
+
   private long lastFailureNanos;
   private long lastTimeoutNanos;
 
@@ -138,9 +142,16 @@ public final class ServerTable {
     }
   }
 
-  /** Asks every connected server for a newer cluster map, then runs {@code onDone}. */
+  /**
+   * Asks every connected server for a newer cluster map, or the coordinators if there is none. Then
+   * runs {@code onDone}.
+   */
   public void refreshClusterMapFromAll(Runnable onDone) {
     List<ServerLink> links = listReadableLinks();
+    if (links.isEmpty() && coordinatorMapSource != null && !closed) {
+      coordinatorMapSource.fetchMap(clusterMap.getVersion(), this::recordConfirmedMap, onDone);
+      return;
+    }
     AtomicInteger pendingCount = new AtomicInteger(links.size() + 1);
     Runnable countDown =
         () -> {
@@ -155,6 +166,13 @@ public final class ServerTable {
   /** Returns whether the map lists every server that was a member at {@code nanos} and still is. */
   public boolean isMapConfirmedSince(long nanos) {
     return mapConfirmationNanos >= nanos;
+  }
+
+  /** Has the leader confirm the map, at a limited rate, if the servers may be unable to. */
+  public void requestMapConfirmation() {
+    if (sawMapWithoutAge && coordinatorMapSource != null && !closed) {
+      coordinatorMapSource.confirmMap(clusterMap.getVersion(), this::recordConfirmedMap);
+    }
   }
 
   public CandidateList getCandidates(GroupPlacement placement) {
@@ -228,7 +246,9 @@ public final class ServerTable {
 
   public void close() {
     closed = true;
-    resetCoordinatorMapSource();
+    if (coordinatorMapSource != null) {
+      coordinatorMapSource.close();
+    }
     observers.clear();
     linksById.values().forEach(ServerLink::close);
   }
@@ -270,9 +290,17 @@ public final class ServerTable {
     lastTimeoutNanos = context.getNanos();
   }
 
-  /** Returns whether a server has recently failed by silence, and not by a refusal. */
+  /**
+   * Returns whether a server has recently failed by silence, and not by a refusal, unless a general
+   * delay explains that.
+   */
   public boolean hasRecentTimeout() {
-    return !context.hasElapsed(lastTimeoutNanos, LateServers.MEMORY);
+    return !context.hasElapsed(lastTimeoutNanos, LateServers.MEMORY) && !areAnswersLate();
+  }
+
+  /** Returns whether this client or the fleet is so slow that only a timeout shows a failure. */
+  public boolean areAnswersLate() {
+    return context.lateServers().areAnswersLate(context.getNanos());
   }
 
   long getLastFailureNanos() {
@@ -299,9 +327,13 @@ public final class ServerTable {
     }
   }
 
-  /** A server before version 0.2.1 reports no age, and its map counts as current. */
+  private void recordConfirmedMap(ClusterMap confirmedMap, long confirmationNanos) {
+    updateClusterMap(confirmedMap);
+    mapConfirmationNanos = Math.max(mapConfirmationNanos, confirmationNanos);
+  }
+
   private void requestClusterMap(ServerLink link, Runnable onDone) {
-    record MapAnswer(ClusterMap clusterMap, long ageMillis) {}
+    record MapAnswer(ClusterMap clusterMap, boolean hasAge, long ageMillis) {}
     long requestNanos = context.getNanos();
     link.getCalls()
         .call(
@@ -312,16 +344,16 @@ public final class ServerTable {
               ClusterMapResponse response = ServerCalls.discardPayload(reply);
               return new MapAnswer(
                   ProtoConversions.decodeClusterMap(response.getMemberList()),
+                  response.hasConfirmationAgeMillis(),
                   response.getConfirmationAgeMillis());
             },
             answer -> {
-              updateClusterMap(answer.clusterMap);
-              if (answer.ageMillis >= 0) {
-                mapConfirmationNanos =
-                    Math.max(
-                        mapConfirmationNanos,
-                        requestNanos - TimeUnit.MILLISECONDS.toNanos(answer.ageMillis));
-              }
+              sawMapWithoutAge |= !answer.hasAge;
+              recordConfirmedMap(
+                  answer.clusterMap,
+                  answer.hasAge && answer.ageMillis >= 0
+                      ? requestNanos - TimeUnit.MILLISECONDS.toNanos(answer.ageMillis)
+                      : 0);
               onDone.run();
             },
             failure -> onDone.run());

@@ -104,6 +104,7 @@ final class BlockLocator implements LocateCall.Listener {
 
   private boolean endingPass;
   private boolean awaitsMapConfirmation;
+  private boolean hasRefreshedFinalMap;
   private boolean delayed;
   private boolean closed;
 
@@ -322,6 +323,9 @@ final class BlockLocator implements LocateCall.Listener {
     boolean mapComplete =
         servers.getClusterMap().listsEveryHolderSince(handle.getClusterMapVersion());
     awaitsMapConfirmation &= !servers.isMapConfirmedSince(creationNanos);
+    if (awaitsMapConfirmation) {
+      servers.requestMapConfirmation();
+    }
     boolean awaitsFormerMember =
         !context.hasElapsed(formerMemberNanos, FORMER_MEMBER_PROBE_INTERVAL);
     if (round.unavailableServer == null
@@ -352,9 +356,24 @@ final class BlockLocator implements LocateCall.Listener {
       return !repeatIfDue(hasCorruptBlock);
     }
     if (history.getPendingCalls().isEmpty() && !round.probing) {
-      listener.onExhausted();
+      endSearchWithoutRetries();
     }
     return true;
+  }
+
+  /** The servers that seem unavailable may have moved or left, and others may have the blocks. */
+  private void endSearchWithoutRetries() {
+    if (hasRefreshedFinalMap) {
+      listener.onExhausted();
+      return;
+    }
+    hasRefreshedFinalMap = true;
+    endingPass = true;
+    servers.refreshClusterMapFromAll(
+        () -> {
+          endingPass = false;
+          advanceSearch();
+        });
   }
 
   /** A wider search would need more sockets. A search without retries has no other timeout. */

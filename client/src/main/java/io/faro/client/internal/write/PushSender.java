@@ -117,9 +117,16 @@ final class PushSender {
 
   /** Records the server of the sent {@code copy} if it is late, and not waiting for a peer. */
   void checkLateness(Copy copy) {
-    if (!copy.sentForForwarding
-        && !hedgePolicy.isFast(computeAgeNanos(copy.sendNanos, copy.sync))) {
+    if (isLate(copy)) {
       context.lateServers().recordLatePush(copy.link, context.getNanos());
+    }
+  }
+
+  /** As {@link #checkLateness}, for a {@code copy} that has just been acknowledged. */
+  void checkAnswerLateness(Copy copy) {
+    checkLateness(copy);
+    if (isLate(copy) && !copy.sync) {
+      context.lateServers().recordLateAnswer(copy.link, context.getNanos());
     }
   }
 
@@ -156,6 +163,11 @@ final class PushSender {
       hedgePolicy.recordResponse(push.byteCount, latencyNanos);
       limit.recordAcknowledgement(push.byteCount, latencyNanos, push.inFlightBytes);
     }
+  }
+
+  private boolean isLate(Copy copy) {
+    return !copy.sentForForwarding
+        && !hedgePolicy.isFast(computeAgeNanos(copy.sendNanos, copy.sync));
   }
 
   private void sendPushes() {

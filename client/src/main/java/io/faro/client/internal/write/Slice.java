@@ -138,7 +138,7 @@ final class Slice {
 
   /** With {@code forwarded}, the server has also had the second copy acknowledged. */
   void onAcknowledged(Copy copy, boolean forwarded) {
-    sender.checkLateness(copy);
+    sender.checkAnswerLateness(copy);
     Copy forwardedCopy = copy.forwardedCopy;
     copy.forwardedCopy = null;
     recordAcknowledgement(copy);
@@ -352,7 +352,10 @@ final class Slice {
       copy.forwardedCopy = null;
     }
     Delay delay;
-    if (copy.state != State.QUEUED) {
+    if (copy.state == State.ACKNOWLEDGED && sender.getServers().areAnswersLate()) {
+      // Only the confirmation is missing, which a spare would need as well.
+      delay = Delay.LATE;
+    } else if (copy.state != State.QUEUED) {
       delay = sender.classifyDelay(waitStartNanos, copy.sync);
     } else if (lostServer && copy.queue.isCongested()) {
       delay = sender.classifyCreditDelay(waitStartNanos);
@@ -399,7 +402,7 @@ final class Slice {
    * the servers that are merely slow, and cause further timeouts.
    */
   private void watchSparesIfSilent() {
-    if (context.sockets().hasShortage()) {
+    if (context.sockets().hasShortage() || sender.getServers().areAnswersLate()) {
       return;
     }
     int depth = 0;
