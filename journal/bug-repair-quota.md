@@ -25,7 +25,7 @@ The leader does not know which shuffle a copy belongs to, so every doubt lowers 
 would have to keep one for each pair of shuffle and server.
 
 Another tester (a model) found the opposite: deleted copies kept exempting later writes, after a restart or when the shuffle id was written again. What clients have pushed to the running process now always counts
-(`copiesFromBeforeARestartExemptNoLaterWrites`, `ByteOriginsTest`).
+(`copiesFromBeforeARestartExemptNoLaterWrites`, `ByteOriginsTest`). My first version missed new attempts that were written before the old ones were deleted, which the tester's script showed.
 
 **Tests.** `RepairQuotaTest` and `ApplicationsTest`, in which `diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` were expected failures. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
 

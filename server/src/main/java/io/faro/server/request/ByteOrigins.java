@@ -22,8 +22,13 @@ final class ByteOrigins {
     }
   }
 
+  /**
+   * {@code earlyBytes} is what remains of the bytes that were stored when the last copy arrived.
+   */
+  private record Entry(StoredShuffle stored, Origin origin, long earlyBytes) {}
+
   private final Map<ShuffleKey, Origin> recentByShuffle = new ConcurrentHashMap<>();
-  private Map<ShuffleKey, Origin> listedByShuffle = Map.of();
+  private Map<ShuffleKey, Entry> listedByShuffle = Map.of();
 
   void addBytes(ShuffleKey shuffle, Origin origin) {
     recentByShuffle.merge(shuffle, origin, Origin::add);
@@ -37,20 +42,36 @@ final class ByteOrigins {
     for (ShuffleKey shuffle : List.copyOf(recentByShuffle.keySet())) {
       takenByShuffle.put(shuffle, recentByShuffle.remove(shuffle));
     }
-    Map<ShuffleKey, Origin> originsByShuffle = new HashMap<>();
+    Map<ShuffleKey, Entry> entriesByShuffle = new HashMap<>();
     for (StoredShuffle stored : listing.get()) {
-      Origin recent = takenByShuffle.getOrDefault(stored.shuffle(), Origin.NONE);
-      Origin total = listedByShuffle.getOrDefault(stored.shuffle(), Origin.NONE).add(recent);
-      // The shuffle may have been deleted and written again since the last listing.
-      long copiedBytes =
-          Math.min(total.copiedBytes, Math.max(0, stored.storedBytes() - recent.pushedBytes));
-      Origin origin =
-          new Origin(copiedBytes, Math.min(total.pushedBytes, stored.storedBytes() - copiedBytes));
-      if (!origin.equals(Origin.NONE)) {
-        originsByShuffle.put(stored.shuffle(), origin);
+      Entry entry =
+          updateEntry(
+              listedByShuffle.getOrDefault(stored.shuffle(), new Entry(stored, Origin.NONE, 0)),
+              takenByShuffle.getOrDefault(stored.shuffle(), Origin.NONE),
+              stored);
+      if (!entry.origin.equals(Origin.NONE)) {
+        entriesByShuffle.put(stored.shuffle(), entry);
       }
-      consumer.accept(stored, origin);
+      consumer.accept(stored, entry.origin);
     }
-    listedByShuffle = originsByShuffle;
+    listedByShuffle = entriesByShuffle;
+  }
+
+  /**
+   * A deletion takes the earliest attempts, so the copies are gone with the bytes of their time.
+   */
+  private static Entry updateEntry(Entry previous, Origin recent, StoredShuffle stored) {
+    long deletedBytes =
+        stored.deletedBelowAttemptId() == previous.stored.deletedBelowAttemptId()
+            ? 0
+            : previous.stored.storedBytes() + recent.pushedBytes - stored.storedBytes();
+    long earlyBytes =
+        recent.copiedBytes > 0
+            ? stored.storedBytes()
+            : Math.max(0, previous.earlyBytes - Math.max(0, deletedBytes));
+    Origin total = previous.origin.add(recent);
+    long copiedBytes = Math.min(total.copiedBytes, Math.min(earlyBytes, stored.storedBytes()));
+    long pushedBytes = Math.min(total.pushedBytes, stored.storedBytes() - copiedBytes);
+    return new Entry(stored, new Origin(copiedBytes, pushedBytes), earlyBytes);
   }
 }

@@ -18,16 +18,27 @@ class ByteOriginsTest {
   void shuffleThatIsDeletedAndWrittenAgainBetweenListingsHasNoCopies() {
     origins.addBytes(SHUFFLE, new Origin(40, 0));
     origins.addBytes(SHUFFLE, new Origin(0, 50));
-    assertThat(listOrigins(100)).containsExactly(new Origin(40, 50));
+    assertThat(listOrigins(100, 0)).containsExactly(new Origin(40, 50));
 
     origins.addBytes(SHUFFLE, new Origin(0, 70));
-    assertThat(listOrigins(70)).containsExactly(new Origin(0, 70));
+    assertThat(listOrigins(70, 1)).containsExactly(new Origin(0, 70));
   }
 
-  private List<Origin> listOrigins(long storedBytes) {
+  @Test
+  void copiesAreDeletedWithTheEarlierAttempts() {
+    origins.addBytes(SHUFFLE, new Origin(40, 60));
+    assertThat(listOrigins(100, 0)).containsExactly(new Origin(40, 60));
+    origins.addBytes(SHUFFLE, new Origin(0, 70));
+    assertThat(listOrigins(170, 0)).containsExactly(new Origin(40, 130));
+
+    assertThat(listOrigins(150, 1)).containsExactly(new Origin(40, 110));
+    assertThat(listOrigins(70, 2)).containsExactly(new Origin(0, 70));
+  }
+
+  private List<Origin> listOrigins(long storedBytes, long deletedBelowAttemptId) {
     List<Origin> listed = new ArrayList<>();
     origins.listShuffles(
-        () -> List.of(new StoredShuffle(SHUFFLE, storedBytes, 0)),
+        () -> List.of(new StoredShuffle(SHUFFLE, storedBytes, deletedBelowAttemptId)),
         (stored, origin) -> listed.add(origin));
     return listed;
   }
