@@ -7,7 +7,7 @@
 **Cause.** Only a server's report tells the leader of a read. The leader took a missing report for no activity, as long as it heard half of the fleet.
 
 **Fix.** A lease does not expire while a server that the application may be using owes a report: one that stores its data, or one that became silent together with its driver.
-A new leader knows neither, so every absent server counts for a driver that it has not heard. A server in a planned stop serves nothing, and does not count.
+A new leader knows neither, so every absent server counts for a driver that it has not heard. A server in a planned stop serves nothing, and counts only once it is dead: by then it may have started again behind a partition.
 The first report after an absence renews the leases of all applications in it.
 
 Keeping the activity on the server until a leader acknowledges it would be more exact, but a restart forgets it, and servers of 0.2.0 do not keep it.

@@ -1,4 +1,4 @@
-# Four open questions about the coordinators
+# Open questions about the coordinators
 
 ## With one coordinator down, the reboot of a second leaves no leader
 
@@ -26,3 +26,21 @@ at its limit of open files, and requires that it joins and leads afterwards. Wri
 
 From reading the code, this loses nothing. An entry is forgotten only after every running server has applied it, so a server that was down keeps that shuffle until its application ends.
 A renewal whose deletions do not fit is retried, and renews the lease before it fails. Other applications' deletions can be delayed while one keeps 200,000 unapplied. Nothing changed.
+
+## A recovery from before `upgrade finalize` allows a rollback
+
+It does, and by reading the code this loses nothing. `finalize` records a version and a disk format, and no server reads either: every release writes format 1.
+The rollback is an operator's command, checks each host first, and does what `upgrade start --target-version` does after a `finalize` too.
+Refusing it after every recovery would take it from an operator who has never finalized. The runbook now lists this lost change.
+A release that adds a format must not rely on the log alone for it.
+
+## The remaining "Also" lines of the review of root causes
+
+| Line | State |
+|---|---|
+| No directory sync after the rename of `raft-meta` | Fixed: `bug-raft-torn-log.md` |
+| `RequiresMountsFor` lets one dead SSD stop the service | The manual now uses `Wants` and `After`. It has not run under systemd. |
+| Only 1 GiB of a checkpoint is read | Fixed: `bug-metadata-heap.md` |
+| Every registration rewrites all unknown id ranges | Bounded at 1,000 ranges: `bug-reissued-ids.md` |
+| Every registration rewrites all removed server ids | Unchanged. Each takes at most 3 bytes, so replacing 400 servers ten times adds at most 12 KB to an entry. Forgetting one would let its server return. |
+| `NettyNetwork.connect` never calls its handler during a shutdown | Fixed: `bug-client-close.md` |
