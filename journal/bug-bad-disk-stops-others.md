@@ -13,6 +13,7 @@
 
 Two leads from a review held too. A full disk that could not delete stayed `full`; it is now `failed`. A larger `buffer-size` raised the reserve of a full disk
 above its free space, which stopped compaction; what compaction leaves free no longer depends on that setting.
+Any other write error on a full disk still counts as lack of space, since Java gives no error code. That disk takes no pushes, and a failed read or deletion fails it.
 
 **On the way.** `FileStore.isReadOnly` did not notice the tester's read-only bind mount. `Files.isWritable` does.
 

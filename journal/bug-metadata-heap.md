@@ -11,10 +11,21 @@ through a window of 256 KiB, in the same format.
 
 Merging small runs would raise the limit, but can move blocks behind a reader's paging cursor. Forwarded pushes carry the servers' credential, so repair is not exempt.
 
-**Starting again.** Streaming alone was not enough; recovery also releases each found run as it installs it. With a heap of 128 MiB and a store that 0.2.0 had filled,
-0.2.0 cannot open 400,000 runs, and this version opens 550,000 runs or 159,500 shuffles. At 620,000 runs, where 0.2.0 ran out of heap before any checkpoint, it still
-needs a larger heap. Its own limit at that heap is about 72,000 runs.
+**Starting again.** Streaming alone was not enough; recovery also releases each found run as it installs it. A real server of 0.2.0 was then filled until it exited,
+and started as this version with the same `-Xmx`. Another application's shuffle was read after 40 s. One run each:
 
-**Tests.** `HeapBudgetTest`, `CheckpointTest`.
+| Data | Heap | Count | Next start |
+|---|---|---|---|
+| Runs | 64 MiB, G1 and serial | 262,000 and 281,000 | Works |
+| Shuffles | 128 MiB | 105,000 | Works |
+| Groups that are not pinned to the server | 128 MiB | 172,000 | Works |
+| Groups that are pinned to it, as clients write them | 128 MiB | 256,000 | **Out of heap in the first scan of the repair** |
+
+Appends to pinned groups start no scan, so 0.2.0 had never needed the repair's copy of the group list, which adds about 180 bytes to each group's 410. A start always scans.
+Smaller objects alone could not make up for that. So while the list would not fit, the server scans nothing, and reports all its bytes as under-replicated. It serves reads and
+applies deletions. The first scan that fits accounts for every change of the map since.
+
+**Tests.** `HeapBudgetTest`, `CheckpointTest`, `FullHeapIT`. A checkpoint of 1.18 GB and 12 million runs was written and read once outside the tests.
 
 **Cost.** With the default heap an application has at most 2.7 million runs on a server. The charges are estimates from the objects' layout.
+A server that has inherited over 3.6 million groups, with that heap, repairs nothing and holds back upgrades until some are deleted.

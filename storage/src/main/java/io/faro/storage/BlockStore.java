@@ -138,6 +138,12 @@ public interface BlockStore extends AutoCloseable {
   /** Returns each shuffle with blocks or a recent deletion, ordered by application and shuffle. */
   List<StoredShuffle> listShuffles();
 
+  /**
+   * Returns whether the heap can hold the result of {@link #listGroups}, and a small object for
+   * each group. It is false only if the directories had far more metadata than appends may create.
+   */
+  boolean hasHeapToListGroups();
+
   /** Returns each group with blocks. */
   List<StoredGroup> listGroups();
 

@@ -248,6 +248,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public boolean hasHeapToListGroups() {
+    return lock.call(catalog::hasHeapToListGroups);
+  }
+
+  @Override
   public List<StoredGroup> listGroups() {
     return lock.call(catalog::listGroups);
   }

@@ -88,6 +88,9 @@ public final class CacheHandoff {
 
   /** Releases the peers that stood by for the previous process, whose buffer this one has. */
   public void releasePreviousPeers() {
+    if (!store.hasHeapToListGroups()) {
+      return;
+    }
     standbyPeers =
         buildRequests(
                 store.listGroups().stream()

@@ -91,6 +91,7 @@ public final class RepairService implements AutoCloseable {
   private volatile boolean registered;
   private boolean evacuating;
   private boolean excluded;
+  private boolean suspended;
   private int runningPassCount;
   private boolean warningSuppressed;
   private boolean closed;
@@ -270,6 +271,9 @@ public final class RepairService implements AutoCloseable {
       return;
     }
     leaving = evacuating || self.status() == Member.Status.DECOMMISSIONING;
+    if (!tryResumeScans()) {
+      return;
+    }
     // The reverse of an append's order, so that the scan covers all bytes that it subtracts.
     long scannedBytes = unscannedBytes.get();
     List<RepairQueue.Key> misplacedKeys = takeMisplacedGroups();
@@ -286,6 +290,24 @@ public final class RepairService implements AutoCloseable {
       onSettled.run();
     }
     startPasses();
+  }
+
+  /**
+   * Returns false, and counts every byte as pending, while a scan would exhaust the heap. The queue
+   * keeps its accounted map, so the next scan covers every change since.
+   */
+  private boolean tryResumeScans() {
+    boolean wasSuspended = suspended;
+    suspended = !store.hasHeapToListGroups();
+    if (suspended) {
+      if (!wasSuspended) {
+        LOG.error(
+            "Repair waits, because the stored groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
+      }
+      publishProgress();
+      scheduleScan();
+    }
+    return !suspended;
   }
 
   private List<RepairQueue.Key> takeMisplacedGroups() {
@@ -332,7 +354,13 @@ public final class RepairService implements AutoCloseable {
 
   private void publishProgress() {
     Progress previous = progress;
-    progress = new Progress(clusterMap, queue.getPendingBytes(), queue.getBacklogBytes(), leaving);
+    long uncheckedBytes = suspended ? store.getStatistics().storedBytes() : 0;
+    progress =
+        new Progress(
+            clusterMap,
+            Math.max(uncheckedBytes, queue.getPendingBytes()),
+            Math.max(uncheckedBytes, queue.getBacklogBytes()),
+            leaving);
     boolean backlogFlipped = (previous.backlogBytes == 0) != (progress.backlogBytes == 0);
     if (backlogFlipped) {
       LOG.info("Bytes of groups that wait for a repair: {}", progress.backlogBytes);

@@ -174,6 +174,11 @@ public final class Catalog {
         .toList();
   }
 
+  public boolean hasHeapToListGroups() {
+    return heapBudget.hasRoomForGroupList(
+        streamShuffles().mapToLong(shuffle -> shuffle.groups.size()).sum());
+  }
+
   public List<StoredGroup> listGroups() {
     return streamShuffles()
         .flatMap(shuffle -> shuffle.groups.values().stream())

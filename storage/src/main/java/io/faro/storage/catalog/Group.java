@@ -12,7 +12,7 @@ public final class Group {
   public final GroupPlacement placement;
 
   /** By ascending id. New runs go last, so a list builds in a fraction of a tree's time. */
-  private final List<Run> runs = new ArrayList<>();
+  private final List<Run> runs = new ArrayList<>(2);
 
   public long storedBytes;
   long version;

@@ -23,6 +23,12 @@ public final class HeapBudget {
   /** An application below this part of the budget is not the reason for a refusal. */
   private static final int LARGE_SHARE_DIVISOR = 8;
 
+  /**
+   * The capacity is under half of the heap, and objects take under half of their charge. So the
+   * heap is nearly full at this multiple of the capacity.
+   */
+  private static final int FULL_HEAP_MULTIPLE = 4;
+
   private final long capacityBytes;
   private long usedBytes;
 
@@ -34,6 +40,16 @@ public final class HeapBudget {
   void charge(ApplicationEntry application, long byteCount) {
     application.heapBytes += byteCount;
     usedBytes += byteCount;
+  }
+
+  /**
+   * Returns whether a copy of the list of all groups fits, with an entry of the repair queue for
+   * each. That fails only after a recovery far above the budget.
+   */
+  boolean hasRoomForGroupList(long groupCount) {
+    long listBytes = groupCount * GROUP_BYTES;
+    return listBytes <= capacityBytes / LARGE_SHARE_DIVISOR
+        || (usedBytes + listBytes) / FULL_HEAP_MULTIPLE <= capacityBytes;
   }
 
   /** Throws unless an application that holds {@code heldBytes} may take {@code addedBytes}. */

@@ -41,7 +41,7 @@ final class RunInstaller {
    * block count.
    */
   long installAtStart(List<DiskRecovery> found, boolean stopped) {
-    List<FoundRun> runs = new ArrayList<>();
+    ArrayList<FoundRun> runs = new ArrayList<>();
     long newestSequence = 0;
     for (DiskRecovery recovery : found) {
       recovery.segments.forEach(segments::add);
@@ -62,6 +62,9 @@ final class RunInstaller {
     Collections.reverse(runs);
     while (!runs.isEmpty()) {
       FoundRun run = runs.remove(runs.size() - 1);
+      if (Integer.bitCount(runs.size()) == 1) {
+        runs.trimToSize();
+      }
       boolean duplicateId = first != null && first.getRunId() == run.getRunId();
       boolean isFinal = stopped && first != null && first.checkpointSequence() == newestSequence;
       if (isDeleted(run) || (first != null && duplicateId && supersedes(first, run, isFinal))) {
