@@ -25,7 +25,7 @@ Ids of 31 bits could follow the clock, but a coordinator of 0.2.0 would refuse t
 
 **So the repetition no longer strands blocks.** The first owner used to be refused forever. If the id's other owner is running, the leader now refuses it as it does a replaced server, so it copies its blocks
 to the members and exits. The same holds for a cloned host. Reads of those blocks fail until then, as they would for any server that an unnoticed rollback has lost.
-`ReissuedServerIdTest` fails without this.
+`ReissuedServerIdTest` fails without this. My first version took a clone's equal map version for a lost entry, which hid later losses; a tester (a model) found that.
 
 **Tests.** `RolledBackLogTest`, with `serverIdIsNotIssuedAgainIfTheRunningServersNeverHeardOfIt` expected to fail. `ClusterBindingTest` needs equal ids in two clusters, so it now zeroes its leaders' clock and random source.
 

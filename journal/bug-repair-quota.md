@@ -10,7 +10,7 @@ What a dead, removed or crashed server had still counts as written, so a copy th
 Not counting repaired bytes at all was simpler, but a fleet that is replaced by decommissioning would then report no usage. My first version took every decrease without a restart for a deletion, and an existing test
 showed that it then missed replaced blocks. A decrease is now a loss unless the server has applied a deletion.
 
-**Limits.** The mark is not on disk. The leader carries it over a server's restart, but a new leader counts every copy, as before.
+**Limits.** The mark is not on disk. The leader carries it over a server's restart, but a new leader counts the copies from before it.
 Servers of 0.2.0 neither set nor report it. I first let a returned server's surplus count with them, and changed the existing test's workload to match. A reviewer (a model) showed that this
 weakened the promise, so an application that such a server has reported keeps the old guess, with its escape.
 
@@ -26,6 +26,10 @@ would have to keep one for each pair of shuffle and server.
 
 Another tester (a model) found the opposite: deleted copies kept exempting later writes, after a restart or when the shuffle id was written again. What clients have pushed to the running process now always counts
 (`copiesFromBeforeARestartExemptNoLaterWrites`, `ByteOriginsTest`). My first version missed new attempts that were written before the old ones were deleted, which the tester's script showed.
+
+Two more testers (models) found that a dead server's return restored bytes that a deletion had taken back, because a subtraction was clamped at 0 before the loss was added,
+and that a new leader counted every copy although no server was absent. It now counts them only if one is
+(`deletedBlocksThatADeadServerHasLostMakeNoCopyCount`, `newLeaderCountsNoCopyIfNoServerIsAbsent`; both failed before).
 
 **Tests.** `RepairQuotaTest` and `ApplicationsTest`, in which `diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` were expected failures. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
 

@@ -175,7 +175,12 @@ public final class Applications {
       int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
     boolean wasAbsent =
         unreportedActivity.recordReport(serverId) && !getUsage(serverId).isStopped();
-    getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
+    getUsage(serverId)
+        .update(
+            incarnation,
+            inventory,
+            state.getServers().stream().anyMatch(Applications::isReplaced),
+            this::findOrAdopt);
     response.addAllDeletions(deletions.findMissed(serverId, inventory));
     if (response.getDeletionsCount() > 0) {
       getUsage(serverId).skipReportAfterReturn();
@@ -230,7 +235,7 @@ public final class Applications {
         .filter(server -> server.getDrained() && !membership.isLive(server))
         .forEach(server -> getUsage(Membership.getId(server)).markStopped());
     state.getServers().stream()
-        .filter(server -> server.getDead() || server.getDecommissionMapVersion() != 0)
+        .filter(Applications::isReplaced)
         .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
     if (quota.isRepairFinished()) {
       runningById.values().forEach(ApplicationActivity::settleDisplacedBytes);
@@ -375,6 +380,10 @@ public final class Applications {
     if (endedById.size() > MAX_ENDED_APPLICATIONS) {
       endedById.remove(endedById.keySet().iterator().next());
     }
+  }
+
+  private static boolean isReplaced(ServerRecord server) {
+    return server.getDead() || server.getDecommissionMapVersion() != 0;
   }
 
   private ServerUsage getUsage(int serverId) {

@@ -92,10 +92,16 @@ final class ServerUsage {
     }
   }
 
-  /** Replaces the usage. {@code findRunning} returns null for an application that has ended. */
+  /**
+   * Replaces the usage.
+   *
+   * @param anyServerReplaced whether a member is dead or being decommissioned
+   * @param findRunning returns null for an application that has ended
+   */
   void update(
       long reportingIncarnation,
       Inventory inventory,
+      boolean anyServerReplaced,
       LongFunction<@Nullable ApplicationActivity> findRunning) {
     boolean wasReplaced = replaced;
     boolean restarted = reportingIncarnation != incarnation;
@@ -104,7 +110,6 @@ final class ServerUsage {
     withdrawShares();
     Map<Long, Share> previousById = new HashMap<>();
     for (Share share : shares) {
-      share.application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : 0);
       previousById.put(share.application.getId(), share);
     }
     shares = new ArrayList<>(inventory.getApplicationsCount());
@@ -131,11 +136,16 @@ final class ServerUsage {
                 0);
       } else if (incarnation == 0) {
         // A new leader takes the copies for those of absent servers, until one of them returns.
-        application.addDisplacedBytes(wasReplaced ? -share.writtenBytes : usage.getCopiedBytes());
+        application.addDisplacedBytes(
+            wasReplaced ? -share.writtenBytes : anyServerReplaced ? usage.getCopiedBytes() : 0);
       } else if (previous != null) {
         share =
             share.withLostBytes(
                 previous.lostBytes + updateDisplacedBytes(previous, share, usage, restarted));
+      }
+      if (wasReplaced && previous != null) {
+        // After the losses, which would otherwise restore what a deletion has taken back.
+        application.addDisplacedBytes(-previous.writtenBytes);
       }
       application.addBytes(share.storedBytes, share.writtenBytes);
       shares.add(share);
@@ -143,7 +153,7 @@ final class ServerUsage {
     // A deleted shuffle stays in the report, so these bytes were lost.
     for (Share lost : previousById.values()) {
       if (lost.application.isRunning() && lost.lostBytes + lost.writtenBytes > 0) {
-        lost.application.addDisplacedBytes(lost.writtenBytes);
+        lost.application.addDisplacedBytes(wasReplaced ? 0 : lost.writtenBytes);
         shares.add(new Share(lost.application, 0, 0, 0, 0, 0, lost.lostBytes + lost.writtenBytes));
       }
     }

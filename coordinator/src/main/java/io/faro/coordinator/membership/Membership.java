@@ -470,8 +470,12 @@ public final class Membership {
    * refused as removed copies its blocks to the members, for which it needs a newer cluster map.
    */
   private RpcException refuseSecondOwner(RegisterServerRequest request, ServerRecord owner) {
-    if (request.getConfirmedMapVersion() >= state.getCluster().getMapVersion()) {
+    if (request.getConfirmedMapVersion() > state.getCluster().getMapVersion()) {
       skipLostIds(request.getConfirmedMapVersion());
+    } else if (request.getConfirmedMapVersion() == state.getCluster().getMapVersion()) {
+      // Lost entries may have given this version other members, so it is no base for a delta.
+      advanceMapVersion(false);
+      mapEncoder.resetChanges();
     }
     return Checks.newRemovalFailure(
         "the data directories of '%s' have server id %d, which the running server '%s' has too; after the exit, erase them to add it as a new one"

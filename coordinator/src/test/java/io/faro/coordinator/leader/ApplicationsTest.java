@@ -397,6 +397,37 @@ class ApplicationsTest {
     assertLease(450, 1_500);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200})
+  void deletedBlocksThatADeadServerHasLostMakeNoCopyCount(int remainingBytes) {
+    FakeServer holder = cluster.addServer();
+    ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
+    reportUsage(server, usage.setStoredBytes(450));
+    reportUsage(cluster.servers.get(1), newCopies(100));
+    server.crash();
+    cluster.runSeconds(15);
+    reportUsage(holder, newCopies(remainingBytes));
+    renewLease(applicationId, newDeletion(1, 1));
+    reportUsage(server);
+    if (remainingBytes > 0) {
+      reportUsage(server, usage.setStoredBytes(remainingBytes));
+    }
+    server.start();
+    cluster.runSeconds(3);
+
+    assertLease(remainingBytes, 1_500);
+  }
+
+  @Test
+  void newLeaderCountsNoCopyIfNoServerIsAbsent() {
+    reportUsage(server, newUsage(applicationId).setStoredBytes(900).setCopiedBytes(0));
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    cluster.failOver();
+    cluster.runSeconds(3);
+
+    assertLease(900, 1_000);
+  }
+
   @Test
   void deletionMakesNoAddedCopyCount() {
     reportUsage(server, newUsage(applicationId).setStoredBytes(900));

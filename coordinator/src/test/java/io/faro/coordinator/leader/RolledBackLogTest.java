@@ -1,6 +1,7 @@
 package io.faro.coordinator.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.coordinator.proto.ClusterRecord;
 import io.faro.coordinator.proto.StateSnapshot;
@@ -10,6 +11,7 @@ import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
+import io.faro.transport.proto.RegisterServerRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -175,6 +177,18 @@ class RolledBackLogTest {
     cluster.runSeconds(15);
 
     assertThat(laterServer.serverId).isNotEqualTo(lostServer.serverId);
+  }
+
+  @Test
+  void cloneOfARunningServerIsNotTakenForALostEntry() {
+    long mapVersion = readCluster().getMapVersion();
+    RegisterServerRequest clone =
+        server.newRegistration().setName("clone").setConfirmedMapVersion(mapVersion).build();
+
+    assertThatThrownBy(() -> cluster.call(leader -> leader.membership.registerServer(clone)))
+        .hasMessageContaining("has too");
+    assertThat(readCluster().getMapVersion()).isGreaterThan(mapVersion);
+    assertThat(readCluster().getRecoveryMapVersion()).isZero();
   }
 
   @Test
