@@ -20,4 +20,6 @@ the lineage, so it is never recomputed, and its new count is unknown. The jobs o
 **Tests.** `AdaptivePlanIT`. Its `keepsLimit` replaces an expected failure that lost only the first shuffle. The limit now has a shuffle of its own, so the test loses both, and no longer accepts an error.
 
 **Cost.** A query runs the operators that these rules would have removed; a join with an empty side reads its other side. Not measured. `spark.faro.digest=false` keeps the rules.
-A session that replaces the setting, and then plans over a cache before any exchange, is not protected.
+
+**Open.** A session that replaces the setting, and then plans over a cache before any exchange, is not protected, because Spark calls no shuffle code in between. The job's properties show the setting,
+but not for `Dataset.rdd`. An injected SQL extension could close this, and was not built. `keepsLimitOverACacheAfterTheSessionReplacedTheRules` is expected to fail.

@@ -14,7 +14,7 @@ Any wrong combination needs the new content, so one of its jobs has that shuffle
 A job that would embed content which has already changed fails instead.
 
 **What failed.** The call site of the counting job does not identify `zipWithIndex`: `setCallSite` replaces it, and PySpark sets none while another thread is in an action. The JVM's job is now recognized by its
-scope, and PySpark's also by its pickled function. A function above 1 MiB in such a thread is still missed, and so is any value that the program itself carries between actions.
+scope, and PySpark's by its pickled function. PySpark broadcasts a function above 1 MiB, so every such job counts. A value that the program itself carries between actions is not tracked.
 
 **Tests.** `EmbeddedResultIT` and `PySparkIT`. Four of the former's tests ran a job on the old shuffled RDD after the error; they now expect that job to fail, or create the RDD again.
 The order of a Python dict was reported as ignored too. It has counted since `c01940d`, which `PickleHasherTest` checks.

@@ -12,6 +12,9 @@ The plugin instead makes Kryo write JDK tables with enum keys sorted by name, in
 **Open: other tables.** Sorting all keys would need an order of arbitrary objects. Their bytes give one, but serializing a record twice [broke custom serializers](bug-spark-digest-serializers.md). For an
 unknown class no hash can decide at all: a table and a list can write the same bytes, and only the table may be reordered. `acceptsHashTablesInAnotherOrderWithKryo` is expected to fail.
 
+**Open: equal records with other bytes.** A tester (a model) found two more. Kryo writes a back reference for a shared instance, and input that is read from a checkpoint no longer shares it;
+`acceptsEqualObjectsThatAreNoLongerSharedWithKryo` is expected to fail. A Python class that a task defines gets a random id in its pickle (cause by reading, no test). No fix was tried for either.
+
 **Open: aggregations that spill at other points.** Spark spills when the executor's other tasks leave too little memory, which a plugin cannot replay. The sums are then other numbers,
 such as `(0.1 + 0.2) + 0.3` and `0.1 + (0.2 + 0.3)`, and no digest can accept them safely:
 

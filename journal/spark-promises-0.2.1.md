@@ -12,6 +12,10 @@
 No running job fails or falls back because of the coordinators alone. `CoordinatorOutageIT` kills the coordinator for longer than the lease. New shuffles stay in Faro, and with `spark.faro.fallback=false`
 an iterator over a random shuffle and a query with a broadcast finish without a failed task, although a server crashes meanwhile.
 
+## Evictions (P128, P113)
+
+The stronger statement [now holds](bug-eviction-after-failover.md).
+
 ## Replacements for two testers' cases
 
 | Case | Why it is wrong now | Replacement |

@@ -90,10 +90,11 @@ def check_take(context: SparkContext) -> None:
     assert sorted(id for _, id in ids.take(ID_COUNT + 1)) == list(range(ID_COUNT))
 
 
-def check_zip_with_index(context: SparkContext) -> None:
+def check_zip_with_index(context: SparkContext, closure_bytes: int = 0) -> None:
     """Another job recomputes the shuffle before the first job on the indexed RDD."""
     ids = create_random_ids(context)
-    indexed = ids.zipWithIndex()
+    padding = bytes(closure_bytes)
+    indexed = ids.map(lambda row: (row, len(padding))).zipWithIndex()
     lose_last_shuffle(context)
     try:
         ids.count()
@@ -139,3 +140,5 @@ if __name__ == "__main__":
         # PySpark sets no call site while any other thread is in an action.
         with SCCallSiteSync(spark_context):
             check_zip_with_index(spark_context)
+            # PySpark broadcasts a function above 1 MiB.
+            check_zip_with_index(spark_context, closure_bytes=2 << 20)

@@ -19,6 +19,7 @@ import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adaptive plans whose shuffles have more rows after a loss than when the plan was made. */
 @ForEachSparkVersion
@@ -69,6 +70,16 @@ class AdaptivePlanIT {
 
   @Test
   void keepsLimitOverACache() {
+    checkLimitOverACache(false);
+  }
+
+  @Test
+  @ExpectedToFail("the rules are excluded again only at the session's next exchange")
+  void keepsLimitOverACacheAfterTheSessionReplacedTheRules() {
+    checkLimitOverACache(true);
+  }
+
+  private void checkLimitOverACache(boolean replacesRules) {
     Gate marker = this.marker;
     spark.runApplication(
         (session, context) -> {
@@ -76,6 +87,9 @@ class AdaptivePlanIT {
           JavaRDD<Integer> uncachedIds = ids.javaRDD();
           // The cache is filled without an exchange.
           ids.cache().collectAsList();
+          if (replacesRules) {
+            session.conf().set(EXCLUDED_RULES_KEY, "example.Rule");
+          }
           JavaRDD<Integer> limited = ids.limit(10).sortWithinPartitions("value").javaRDD();
           assertThat(limited.count()).isEqualTo(5);
           marker.open();

@@ -284,6 +284,28 @@ class LineageRollbackIT {
         });
   }
 
+  @Test
+  @ExpectedToFail("Kryo writes a back reference only for the same instance")
+  void acceptsEqualObjectsThatAreNoLongerSharedWithKryo() {
+    Gate gate = this.gate;
+    spark.runApplication(
+        Map.of("spark.serializer", RemoteSpark.KRYO),
+        (session, context) -> {
+          Iterator<Integer> iterator =
+              createIntegers(context, 100, 1)
+                  .mapToPair(
+                      id -> {
+                        int[] first = {id};
+                        int[] second = gate.isOpen() ? first.clone() : first;
+                        return new Tuple2<>(id, new Tuple2<>(first, second));
+                      })
+                  .partitionBy(new HashPartitioner(4))
+                  .keys()
+                  .toLocalIterator();
+          assertThat(readAcrossRecomputation(context, iterator, gate)).hasSize(100);
+        });
+  }
+
   /** The capacity changes the order of the keys, as another JVM does for enum keys. */
   private void recomputeHashTablesInAnotherOrder(String serializer, List<?> keys) {
     Gate gate = this.gate;

@@ -77,10 +77,6 @@ final class ApplicationActivity {
     return state == ApplicationState.APPLICATION_STATE_RUNNING;
   }
 
-  boolean isEvicted() {
-    return state == ApplicationState.APPLICATION_STATE_EVICTED;
-  }
-
   void end(ApplicationState endState, long epochMillis) {
     state = endState;
     endEpochMillis = epochMillis;

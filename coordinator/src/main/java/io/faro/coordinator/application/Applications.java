@@ -57,6 +57,9 @@ public final class Applications {
   /** Clients report their waits every second. This also covers a few lost reports. */
   private static final long WAIT_REPORT_MILLIS = 5_000;
 
+  /** A driver learns of its eviction at its next renewal, so only recent ones must be kept. */
+  private static final int MAX_EVICTED_IDS = 1000;
+
   private final CoordinatorSettings settings;
   private final LeaderClock clock;
   private final StateWriter writer;
@@ -166,6 +169,14 @@ public final class Applications {
     ApplicationActivity application = resolveApplication(request.getApplication());
     if (application.isRunning()) {
       recordEnd(application, ApplicationState.APPLICATION_STATE_EVICTED);
+      List<Long> evictedIds = state.getCluster().getEvictedApplicationIdsList();
+      writer.writeCluster(
+          state.getCluster().toBuilder()
+              .clearEvictedApplicationIds()
+              .addAllEvictedApplicationIds(
+                  evictedIds.subList(
+                      Math.max(0, evictedIds.size() - MAX_EVICTED_IDS + 1), evictedIds.size()))
+              .addEvictedApplicationIds(application.getId()));
     }
     return describeInDetail(application);
   }
@@ -465,8 +476,7 @@ public final class Applications {
   }
 
   private RpcException newEndFailure(long applicationId) {
-    ApplicationActivity ended = endedById.get(applicationId);
-    boolean evicted = ended != null && ended.isEvicted();
+    boolean evicted = state.getCluster().getEvictedApplicationIdsList().contains(applicationId);
     return new RpcException(
         RpcError.newBuilder()
             .setCode(ErrorCode.ERROR_CODE_APPLICATION_ENDED)

@@ -8,11 +8,13 @@ import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.CoordinatorRequest;
+import io.faro.transport.proto.EndApplicationRequest;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.WaitTimes;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -35,6 +37,28 @@ class ApplicationIdentityTest {
 
     cluster.call(newEviction(Long.toString(firstId)));
     assertThat(cluster.call(newEviction("engine")).getApplicationId()).isEqualTo(secondId);
+  }
+
+  @Test
+  void nextLeaderTellsAnEvictionFromAnEnd() {
+    long evictedId = cluster.registerApplication(newRequest("evicted"));
+    long endedId = cluster.registerApplication(newRequest("ended"));
+    cluster.call(newEviction(Long.toString(evictedId)));
+    cluster.call(
+        leader ->
+            leader.applications.endApplication(
+                EndApplicationRequest.newBuilder().setApplicationId(endedId).build()));
+    cluster.failOver();
+
+    Map.of(evictedId, evictedId + " was evicted", endedId, endedId + " has ended")
+        .forEach(
+            (applicationId, message) ->
+                cluster.assertRefused(
+                    leader ->
+                        leader.renewLease(
+                            RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build()),
+                    ErrorCode.ERROR_CODE_APPLICATION_ENDED,
+                    message));
   }
 
   @Test

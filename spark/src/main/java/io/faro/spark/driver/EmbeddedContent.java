@@ -22,6 +22,9 @@ final class EmbeddedContent {
 
   private static final String ZIP_METHOD_NAME = "zipWithIndex";
 
+  /** A pickled broadcast is only a call of {@code _from_id}. Any function takes more bytes. */
+  private static final int MAX_BROADCAST_PICKLE_BYTES = 256;
+
   private EmbeddedContent() {}
 
   /** Returns the shuffles whose content is embedded once the job of {@code stage} has finished. */
@@ -63,8 +66,8 @@ final class EmbeddedContent {
   }
 
   /**
-   * PySpark sets no call site while another thread runs an action. The pickled function also has
-   * the method's name, unless it is so large that PySpark has broadcast it.
+   * PySpark sets no call site while another thread runs an action, so this looks for the method's
+   * name in the pickled function. PySpark broadcasts a large function, which may be any.
    */
   private static boolean countsPythonOffsets(ResultStage stage) {
     if (!(stage.rdd() instanceof PythonRDD rdd)) {
@@ -74,6 +77,7 @@ final class EmbeddedContent {
     SparkVersions.getSequence(
             SparkVersions.getField(rdd, "func", PythonFunction.class), "command", Byte.class)
         .forEach(value -> pickle.append((char) value.byteValue()));
-    return stage.name().startsWith(ZIP_METHOD_NAME) || pickle.indexOf(ZIP_METHOD_NAME) >= 0;
+    return pickle.indexOf(ZIP_METHOD_NAME) >= 0
+        || (pickle.length() <= MAX_BROADCAST_PICKLE_BYTES && pickle.indexOf("_from_id") >= 0);
   }
 }
