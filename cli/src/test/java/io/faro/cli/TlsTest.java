@@ -66,6 +66,38 @@ class TlsTest {
     assertThat(connectClient(identityFile, clientTls, "127.0.0.1", "")).isEqualTo(CONNECTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RSASSA-PSS", "Ed25519"})
+  void connectsToANodeWhoseAuthorityHasAnotherKeyType(String keyType) throws Exception {
+    Path authorityFile = directory.resolve("authority.pem");
+    Certificates.generateAuthority(directory, "authority", keyType).writeIdentity(authorityFile);
+    Path identityFile = directory.resolve("node.pem");
+    Certificates.generate(directory, "node")
+        .signWith(directory, "node", "authority")
+        .writeIdentity(identityFile);
+
+    assertThat(connectClient(identityFile, authorityFile, "127.0.0.1")).isEqualTo(CONNECTED);
+  }
+
+  @Test
+  void connectsAfterOneRefusalIfOnlyAnIntermediateAuthorityHasAnEdDsaKey() throws Exception {
+    Path rootFile = directory.resolve("root.pem");
+    Certificates.generateAuthority(directory, "root").writeIdentity(rootFile);
+    Certificates intermediate =
+        Certificates.generateAuthority(directory, "intermediate", "Ed25519")
+            .signWith(directory, "intermediate", "root", "BasicConstraints:critical=ca:true");
+    Certificates node =
+        Certificates.generate(directory, "node").signWith(directory, "node", "intermediate");
+    Path identityFile = directory.resolve("node.pem");
+    Files.writeString(
+        identityFile, node.certificatePem() + intermediate.certificatePem() + node.keyPem());
+    Tls clientTls = Tls.forClient(Optional.of(rootFile));
+
+    connectClient(identityFile, clientTls, "127.0.0.1", "");
+
+    assertThat(connectClient(identityFile, clientTls, "127.0.0.1", "")).isEqualTo(CONNECTED);
+  }
+
   @Test
   void refusesTheKeyOfAnotherCertificate() throws Exception {
     Path file = directory.resolve("mixed.pem");

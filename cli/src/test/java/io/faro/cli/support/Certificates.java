@@ -21,7 +21,12 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
 
   public static Certificates generateAuthority(Path directory, String name)
       throws IOException, InterruptedException, GeneralSecurityException {
-    return generate(directory, name, "secp256r1", "BasicConstraints:critical=ca:true");
+    return generateAuthority(directory, name, "secp256r1");
+  }
+
+  public static Certificates generateAuthority(Path directory, String name, String keyType)
+      throws IOException, InterruptedException, GeneralSecurityException {
+    return generate(directory, name, keyType, "BasicConstraints:critical=ca:true");
   }
 
   /** {@code keyType} is the name of a NIST curve, or of another key algorithm. */
@@ -70,6 +75,12 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
    */
   public Certificates signWith(Path directory, String name, String authorityName)
       throws IOException, InterruptedException {
+    return signWith(directory, name, authorityName, "SAN=ip:127.0.0.1");
+  }
+
+  /** As the other method, with the {@code extension} in keytool's syntax. */
+  public Certificates signWith(Path directory, String name, String authorityName, String extension)
+      throws IOException, InterruptedException {
     Path keytool = Path.of(System.getProperty("java.home"), "bin", "keytool");
     Path requestFile = directory.resolve(name + ".csr");
     Path certificateFile = directory.resolve(name + ".crt");
@@ -98,7 +109,7 @@ public record Certificates(String certificatePem, String keyPem, SSLContext trus
             "-outfile",
             certificateFile,
             "-ext",
-            "SAN=ip:127.0.0.1",
+            extension,
             "-keystore",
             directory.resolve(authorityName + ".p12"),
             "-storepass",

@@ -8,7 +8,6 @@ import io.netty.handler.ssl.SslHandler;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +37,23 @@ final class ClientTls {
         .handshakeFuture()
         .addListener(
             handshake -> {
-              if (handshake.cause() instanceof SSLException failure
-                  && String.valueOf(failure.getMessage()).contains("ALERT_HANDSHAKE_FAILURE")) {
+              if (lacksAlgorithm(handshake.cause())) {
                 selectJdk(peer);
               }
             });
     return handler;
+  }
+
+  /** The second message refuses a chain with a signature that the engine did not offer. */
+  private static boolean lacksAlgorithm(@Nullable Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      String message = String.valueOf(cause.getMessage());
+      if (message.contains("ALERT_HANDSHAKE_FAILURE")
+          || message.contains("Algorithm constraints check failed on signature algorithm")) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private synchronized void selectJdk(Address peer) {
@@ -51,8 +61,7 @@ final class ClientTls {
       jdkContext =
           Tls.loadContext(
               List.of(trustFile),
-              () ->
-                  TlsProvider.selectJdk(newBuilder(), peer + " has refused BoringSSL's handshake"));
+              () -> TlsProvider.selectJdk(newBuilder(), "BoringSSL lacks an algorithm of " + peer));
     }
   }
 

@@ -14,6 +14,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
+import java.security.interfaces.EdECPublicKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -56,10 +57,11 @@ final class TlsProvider {
             && ecKey.getParams().getCurve().getField().getFieldSize() == 521) {
           return selectJdk(builder, file + " has a P-521 key");
         }
-        // The key of a mere authority signs no handshake.
-        if (!canBoringSslSign(key)
-            && (certificate.getBasicConstraints() < 0
-                || certificate.getSubjectAlternativeNames() != null)) {
+        // A mere authority signs no handshake, but BoringSSL refuses EdDSA in a chain too.
+        boolean namesHost =
+            certificate.getBasicConstraints() < 0
+                || certificate.getSubjectAlternativeNames() != null;
+        if (key instanceof EdECPublicKey || (namesHost && !canBoringSslSign(key))) {
           return selectJdk(builder, file + " has a key of type " + key.getAlgorithm());
         }
       }
