@@ -10,7 +10,7 @@ The brief requires that writes are redirected within 5 s. The manual adds that a
 
 | Run | Redirect | An attempt saves nothing for |
 |---|---|---|
-| Seeds 7301 and 7304, four kinds of stop | 1.7 s, 1.8 s | 2.0 s, 3.4 s |
+| Seeds 7301, 7304 and 7322, four kinds of stop | 1.7 s, 1.8 s, 1.5 s | 2.0 s, 3.4 s, **5.0 s** |
 | Seed 7307, 64 applications, a restart and a pause | 1.5 s | 4.5 s |
 | Seed 7306, 16 MiB buffers, the throttle's constant lowered to 512 KiB/s, no stop | | 11.3 s |
 | The same with a restart | 0.8 s | 14.2 s |
