@@ -10,4 +10,4 @@ The same mistake was in `release`: naming one server ended the lock of all. It n
 
 **Test.** `MaintenanceIT.concurrentCommandsWaitForTheWaveOfARun`, and in `MaintenanceLocksTest`: `anotherCallerWaitsForALockUntilItsOwnerAbandonsIt`, `runWaitsForTheLockOfAnAcquire` and `releaseMustNameEveryServerOfItsLock`.
 
-**Cost.** Four additive fields and one method. After an interrupted run, the next waits for `release` or the lock's expiry. Coordinators before 0.2.1 ignore the owner.
+**Cost.** Four additive fields and one method. After an interrupted run, the next waits for `release` or the lock's expiry. Coordinators before 0.2.1 ignore the owner, so a run keeps only the owner that the answer confirms. Without that, a tester, a model, saw a lock stay for its time to live after a change of the leader.

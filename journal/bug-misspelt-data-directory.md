@@ -6,6 +6,8 @@
 
 **Fix.** The running node compares the configuration with the one that it started with. Each directory that is new must exist. Nodes before 0.2.1 do not check this.
 
+The first version selected its entry by the lower-case key, so `DATA-DIRS` blocked every upgrade. Two testers, both models, found that. `Configuration.parseKnown` now does the selection.
+
 **Test.** `UpgradeIT.refusesBeforeAnyDrainWhatAHostCouldNotStart`.
 
 **Cost.** None.

@@ -6,6 +6,8 @@
 
 **Fix.** The command resolves the name once and sends the id. An id that no longer exists has been removed.
 
-**Test.** `MaintenanceLocksTest.retriedRemovalLeavesTheSuccessorOfItsServer`.
+The first version also resolved numbers, and so bypassed the coordinators' record of numeric names: a tester, a model, removed a healthy server by repeating the command. It now resolves only names.
+
+**Test.** `MaintenanceLocksTest.retriedRemovalLeavesTheSuccessorOfItsServer`, `AdministrationIT.repeatedRemovalOfANumericNameLeavesTheServerWithThatId`.
 
 **Cost.** One additive field, which coordinators before 0.2.1 ignore, and one more status request.

@@ -8,6 +8,8 @@
 
 Putting dead servers last removed the wait, but broke the promise that failed servers go first: one that could not start came back in the first wave and was restarted once more. That was undone, so the wait remains.
 
-**Test.** `UpgradeTest.rollbackSkipsAFailedServerThatStaysDead`.
+A second tester, a model, showed that a skipped host later booted the rejected version, from the `target-version` file of its drain. A supervisor that starts with such a file, or on trial, now asks the coordinators first. Supervisors before 0.2.1 do not; repeating the rollback reaches their servers.
+
+**Test.** `UpgradeTest.rollbackSkipsAFailedServerThatStaysDead`, `UpgradeIT.hostThatBootsAfterARollbackLeavesTheRejectedVersion`.
 
 **Cost.** None.

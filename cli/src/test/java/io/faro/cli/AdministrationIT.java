@@ -80,6 +80,25 @@ class AdministrationIT {
   }
 
   @Test
+  void repeatedRemovalOfANumericNameLeavesTheServerWithThatId() throws Exception {
+    LocalNode server = cluster.getNode("server-1");
+    server.hold();
+    server.findProcess().ifPresent(Processes::kill);
+    runAdmin(cluster, "server remove --force server-1").assertSuccess();
+    int otherId = cluster.getAdminClient().getStatus().getServers(0).getServerId();
+    server.setOption("name", Integer.toString(otherId));
+    server.setOption("data-dirs", Files.createDirectory(directory.resolve("empty")).toString());
+    server.release();
+    await().until(() -> cluster.getAdminClient().getStatus().getServersCount() == 3);
+
+    runAdmin(cluster, "server remove --force " + otherId).assertSuccess();
+    runAdmin(cluster, "server remove --force " + otherId).assertFailure(1, "no server has");
+
+    assertThat(runAdmin(cluster, "server list --json").parseJson().findValuesAsText("name"))
+        .containsExactlyInAnyOrder("server-2", "server-3");
+  }
+
+  @Test
   void keepsDataWhileServersAreAddedAndDecommissioned() throws Exception {
     try (TestApplication.Load unused = application.startLoad()) {
       cluster.addServer();

@@ -7,6 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
+import io.faro.cli.node.ServerMain;
+import io.faro.cli.supervisor.JavaCommand;
+import io.faro.cli.supervisor.NodeKind;
+import io.faro.cli.supervisor.NodeLauncher;
+import io.faro.cli.supervisor.StateDirectory;
+import io.faro.cli.supervisor.Supervisor;
 import io.faro.cli.support.Builds;
 import io.faro.cli.support.Clusters;
 import io.faro.cli.support.CommandResult;
@@ -15,6 +21,7 @@ import io.faro.core.Version;
 import io.faro.testing.support.Processes;
 import io.faro.transport.proto.CoordinatorStatus;
 import io.faro.transport.proto.ServerStatus;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -98,7 +105,11 @@ class UpgradeIT {
       cluster.getCoordinators().get(0).setOption("dead-timeout", "soon");
       runAdmin(cluster, upgrade)
           .assertFailure(1, "2 of the processes", "bufer-size", "dead-timeout");
-      cluster.getNode("server-1").setOption("data-dirs", directory.resolve("dta").toString());
+      Path file = cluster.getNode("server-1").getConfigurationFile();
+      Files.writeString(
+          file,
+          Files.readString(file)
+              .replaceFirst("data-dirs=.*", "DATA-DIRS=" + directory.resolve("dta")));
       runAdmin(cluster, upgrade)
           .assertFailure(1, "3 of the processes", "dta, which is not a directory");
 
@@ -182,6 +193,48 @@ class UpgradeIT {
       server.setOption("coordinators", "127.0.0.1:" + silent.getLocalPort() + "," + coordinators);
 
       assertThat(crashServerThreeTimes(cluster)).containsExactly(OLD);
+    }
+  }
+
+  @Test
+  void hostThatBootsAfterARollbackLeavesTheRejectedVersion() throws Exception {
+    try (LocalCluster cluster = startCluster(1)) {
+      Path versionsDirectory = cluster.getDirectory().getVersionsDirectory();
+      Builds.install(versionsDirectory, NEW);
+      runAdmin(cluster, "upgrade start --target-version " + NEW + " --max-waves 1 --wait")
+          .assertSuccess();
+      LocalNode server =
+          cluster.getServers().stream()
+              .filter(node -> node.getStartCount() > 1)
+              .findFirst()
+              .orElseThrow();
+      server.hold();
+      server.findProcess().ifPresent(Processes::kill);
+      await().until(() -> server.findProcess().isEmpty());
+      runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
+      StateDirectory state = new StateDirectory(server.getConfigurationFile().getParent());
+
+      Supervisor supervisor =
+          new Supervisor(
+              state,
+              new NodeLauncher(
+                  NodeKind.SERVER,
+                  versionsDirectory,
+                  JavaCommand.getClassPath(),
+                  ServerMain.class.getName(),
+                  List.of(),
+                  server.getConfigurationFile()),
+              Redirect.DISCARD,
+              Supervisor.Timing.withRestartDelay(Duration.ZERO),
+              process -> {});
+      supervisor.start();
+      try {
+        await().until(supervisor::isReady);
+        assertThat(state.path().resolve("ready-version")).hasContent(OLD);
+      } finally {
+        supervisor.requestStop(true);
+        supervisor.awaitStop();
+      }
     }
   }
 

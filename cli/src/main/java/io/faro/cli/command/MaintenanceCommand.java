@@ -52,6 +52,9 @@ final class MaintenanceCommand {
             AcquireLockResponse response = connection.call(AdminMethods.ACQUIRE_LOCK, next.build());
             // While this command waits, a restart is a crash and not its caller's maintenance.
             next.setDrainRestarted(true);
+            if (response.hasLock()) {
+              next.setOwnerId(response.getOwnerId());
+            }
             return response;
           },
           AcquireLockResponse::getDrained,
@@ -325,14 +328,13 @@ final class MaintenanceCommand {
     long ownerId = new SecureRandom().nextLong() | 1;
     try {
       // A failed run may have left this wave's lock, and have restarted some of its servers.
-      MaintenanceLockStatus lock =
-          locks
-              .acquire(
-                  terms.createRequest(wave).toBuilder()
-                      .setOwnerId(ownerId)
-                      .setDrainRestarted(true)
-                      .build())
-              .getLock();
+      AcquireLockResponse response =
+          locks.acquire(
+              terms.createRequest(wave).toBuilder()
+                  .setOwnerId(ownerId)
+                  .setDrainRestarted(true)
+                  .build());
+      MaintenanceLockStatus lock = response.getLock();
       List<ServerStatus> drained = locks.confirmDrain(wave);
       RestartCommand.runCommand(
           executable,
@@ -343,7 +345,7 @@ final class MaintenanceCommand {
           ReleaseLockRequest.newBuilder()
               .setLockId(lock.getLockId())
               .addAllServers(wave)
-              .setOwnerId(ownerId));
+              .setOwnerId(response.getOwnerId()));
     } catch (IOException | RuntimeException e) {
       locks.abandonLocks(ownerId, e);
       throw e;

@@ -94,13 +94,13 @@ final class ServerCommand {
           boolean force,
       @Mixin Connection connection,
       @Mixin Output output) {
-    connection.call(
-        AdminMethods.REMOVE_SERVER,
-        RemoveServerRequest.newBuilder()
-            .setServer(server)
-            .setServerId(connection.getServers(List.of(server)).get(0).getServerId())
-            .setForce(force)
-            .build());
+    RemoveServerRequest.Builder request =
+        RemoveServerRequest.newBuilder().setServer(server).setForce(force);
+    // Only the coordinators know whether a number is an id, or the name of a removed server.
+    connection.getServers(List.of()).stream()
+        .filter(status -> status.getName().equals(server))
+        .forEach(status -> request.setServerId(status.getServerId()));
+    connection.call(AdminMethods.REMOVE_SERVER, request.build());
     output.printResult(Map.of("removed", server), "Removed server " + server);
   }
 }

@@ -9,10 +9,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** Finds a misspelt data directory before a planned restart takes its node down. */
@@ -30,10 +28,7 @@ final class DirectoryCheck {
         kind == NodeKind.SERVER ? ServerOptions.DATA_DIRS : CoordinatorOptions.DATA_DIR;
     List<Path> directories;
     try {
-      // The other entries may be options of a later version.
-      Map<String, String> selectedEntries = new HashMap<>(entries.get());
-      selectedEntries.keySet().retainAll(Set.of(option.key()));
-      directories = getDirectories(kind, Configuration.parse(selectedEntries, List.of(option)));
+      directories = getDirectories(kind, Configuration.parseKnown(entries.get(), List.of(option)));
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw new IOException("invalid configuration: " + e.getMessage(), e);
     }

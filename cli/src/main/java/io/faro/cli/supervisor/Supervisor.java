@@ -156,6 +156,12 @@ public final class Supervisor {
     try {
       while (true) {
         try {
+          if (getStartCount() == 0
+              && launcher.kind() == NodeKind.SERVER
+              && (state.exists(TARGET_VERSION) || versionSelector.isOnTrial())) {
+            // The host went down in an upgrade, which may have been rolled back since.
+            adoptTargetVersion();
+          }
           Optional<Process> started = startWhenDue();
           if (started.isEmpty()) {
             archiveCache.stop();
@@ -269,7 +275,7 @@ public final class Supervisor {
     scheduleStart(startFailed);
   }
 
-  /** Lets a rollback reach a server whose version passed its trial, and later failed to start. */
+  /** Lets a rollback reach a server that is not running. */
   private void adoptTargetVersion() throws IOException {
     Optional<String> version = TargetVersionLookup.findTargetVersion(launcher);
     if (version.isPresent()) {

@@ -21,13 +21,12 @@ import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks the coordinators which version a node that keeps failing must run. */
+/** Asks the coordinators which version a node must run that no drain order reaches. */
 final class TargetVersionLookup {
   private static final Logger LOG = LoggerFactory.getLogger(TargetVersionLookup.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -69,12 +68,8 @@ final class TargetVersionLookup {
     boolean server = launcher.kind() == NodeKind.SERVER;
     List<Option<?>> options = server ? ServerOptions.ALL : CoordinatorOptions.ALL;
     try {
-      Map<String, String> entries = PropertiesFiles.read(launcher.configurationFile());
-      // The node's version may have options that the supervisor's version lacks.
-      entries
-          .keySet()
-          .removeIf(key -> options.stream().noneMatch(o -> o.key().equalsIgnoreCase(key)));
-      Configuration configuration = Configuration.parse(entries, options);
+      Configuration configuration =
+          Configuration.parseKnown(PropertiesFiles.read(launcher.configurationFile()), options);
       Credential credential =
           KeyRing.load(
                   configuration.get(

@@ -110,6 +110,7 @@ public final class MaintenanceLocks {
     Optional<String> drainObstacle = findDrainObstacle(servers);
     return AcquireLockResponse.newBuilder()
         .setLock(describeLock(getLock(lockId)))
+        .setOwnerId(request.getOwnerId())
         .setDrained(drainObstacle.isEmpty())
         .setWaitingReason(drainObstacle.orElse(""))
         .build();

@@ -25,7 +25,7 @@ public final class Configuration {
     Map<String, String> values = new HashMap<>();
     entries.forEach(
         (key, value) -> {
-          String normalizedKey = key.strip().toLowerCase(Locale.ROOT);
+          String normalizedKey = normalizeKey(key);
           if (!knownKeys.contains(normalizedKey)) {
             throw new ConfigurationException(
                 "unknown option '" + key + "'; the options are " + String.join(", ", knownKeys));
@@ -37,6 +37,20 @@ public final class Configuration {
     Configuration configuration = new Configuration(values);
     options.forEach(configuration::find);
     return configuration;
+  }
+
+  /** As {@link #parse}, but ignores other keys, which may be options of another version. */
+  public static Configuration parseKnown(
+      Map<String, String> entries, Collection<Option<?>> options) {
+    Map<String, String> knownEntries = new HashMap<>(entries);
+    knownEntries
+        .keySet()
+        .removeIf(key -> options.stream().map(Option::key).noneMatch(normalizeKey(key)::equals));
+    return parse(knownEntries, options);
+  }
+
+  private static String normalizeKey(String key) {
+    return key.strip().toLowerCase(Locale.ROOT);
   }
 
   /** Returns the configured or default value of {@code option}, which must have one. */
