@@ -31,6 +31,9 @@ Two more testers (models) found that a dead server's return restored bytes that 
 and that a new leader counted every copy although no server was absent. It now counts them only if one is
 (`deletedBlocksThatADeadServerHasLostMakeNoCopyCount`, `newLeaderCountsNoCopyIfNoServerIsAbsent`; both failed before).
 
+**What remains** is that doubt. In a tester's four minutes of random faults and deletions, no usage was too high, and the lowest was 75% of the written bytes, so an application can pass its quota by
+what repair has copied. `copyOfARemovedServersBlocksCountsUnderANewLeader` is expected to fail.
+
 **Tests.** `RepairQuotaTest` and `ApplicationsTest`, in which `diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` were expected failures. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
 
 **Cost.** Three additive fields, and about 40 more bytes in the leader for each pair of application and server.

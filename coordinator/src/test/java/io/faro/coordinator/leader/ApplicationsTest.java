@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
@@ -416,6 +417,22 @@ class ApplicationsTest {
     cluster.runSeconds(3);
 
     assertLease(remainingBytes, 1_500);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
+  void copyOfARemovedServersBlocksCountsUnderANewLeader() {
+    cluster.addServer();
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    cluster.call(
+        leader ->
+            leader.serverAdministration.removeServer(
+                RemoveServerRequest.newBuilder().setServer(server.name).setForce(true).build()));
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    cluster.failOver();
+    cluster.runSeconds(3);
+
+    assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(450);
   }
 
   @Test
