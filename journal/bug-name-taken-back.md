@@ -16,6 +16,8 @@ A running process may register again over one at its own address that never sent
 
 **Disks without the file.** Two more testers (models) got past the check with disks that were read-only, had all been exchanged, or had run only 0.2.0. The file is now read from failed disks too, and written to each
 added one (`SavedMembersTest`). Without it, a process at the address of a replaced server counts as that server (`replacedHostWithoutAWritableMap...`).
+A third tester found that a disk swapped at its path still got no file, and that the address rule refused a successor of 0.2.0 that moved to the old host's address. The checkpoint of the last planned stop now outweighs
+the address (`ServerRemovalTest.successorWithoutASavedMap...`). After a crash, such a successor has to start once at its previous address.
 
 **Under a leader before 0.2.1,** only that leader's code could help. It gives the name to any process while it has no live heartbeat. The old host could read the map first, and would find its id at an unknown address
 with a higher epoch. A rightful server sees the same if it ran an earlier version, or crashed, at another address in between, and must not lock itself out

@@ -50,6 +50,12 @@ final class SuccessionCheck {
     }
   }
 
+  /** Returns whether {@code request} has recovered the planned stop of the registered process. */
+  static boolean isCleanStart(ServerRecord server, RegisterServerRequest request) {
+    RegisterServerRequest registered = server.getRegistration();
+    return request.getRecoveredIncarnation() == registered.getIncarnation() + registered.getResumeCount();
+  }
+
   /** Only a later process can have raised the repair epoch beyond the map of an earlier one. */
   private static boolean isEarlierProcess(ServerRecord server, RegisterServerRequest request) {
     return request.getIncarnation() == server.getPreviousIncarnation()
@@ -59,7 +65,7 @@ final class SuccessionCheck {
 
   /**
    * Returns whether other data directories have taken the id of those of {@code request}. If they
-   * have no saved map, as after a version before 0.2.1, their address tells.
+   * have no saved map, as after a version before 0.2.1, their address tells, unless they are from the last planned stop.
    */
   static boolean hasReplacedDirectories(
       ServerRecord server, RegisterServerRequest request, List<FormerMemberEntry> formerMembers) {
@@ -67,7 +73,7 @@ final class SuccessionCheck {
       return request.getConfirmedMapVersion() < server.getReplacementMapVersion();
     }
     String address = Address.parse(request.getAddress()).toString();
-    return !address.equals(server.getMember().getAddress())
+    return !isCleanStart(server, request) && !address.equals(server.getMember().getAddress())
         && formerMembers.stream()
             .map(FormerMemberEntry::getMember)
             .anyMatch(

@@ -65,6 +65,21 @@ class ServerRemovalTest {
   }
 
   @Test
+  void successorWithoutASavedMapMovesToTheAddressOfTheReplacedHost() {
+    FakeServer replaced = cluster.servers.get(1);
+    replaced.silent = true;
+    cluster.runSeconds(15);
+    RegisterServerRequest.Builder request = replaced.newRegistration().clearConfirmedMapVersion().clearConfirmedIncarnation();
+    RegisterServerRequest first = request.clone().clearServerId().setAddress("temporary:1").setIncarnation(7).build();
+    cluster.call(leader -> leader.membership.registerServer(first));
+
+    RegisterServerRequest moved = request.setIncarnation(8).setRecoveredIncarnation(7).build();
+    cluster.call(leader -> leader.membership.registerServer(moved));
+
+    assertThat(cluster.getStatus(replaced).getIncarnation()).isEqualTo(8);
+  }
+
+  @Test
   void serverWhoseNewIdTheLogHasLostJoinsAfterTheRemovalOfItsOldOne() {
     FakeServer server = cluster.servers.get(1);
     server.serverId = 9;

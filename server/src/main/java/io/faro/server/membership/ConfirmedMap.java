@@ -52,6 +52,8 @@ public final class ConfirmedMap {
     map = newMap;
     ofThisIncarnation = true;
     List<Path> directories = file.listWritableDirectories();
+    // Another disk may return at the path of a drained one.
+    savedDirectories = savedDirectories.stream().filter(directories::contains).toList();
     boolean outdated =
         savedMap.getVersion() != map.getVersion()
             && (!map.listsEveryHolderSince(savedMap.getVersion()) || !hasSavedAddresses());

@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a group: for each page of the local index, finds the peers' copies and pushes the
@@ -42,6 +43,7 @@ final class GroupCopier {
   private PeerClient.MapHashes hashes;
   private ReadControl listing = ReadControl.SAFE_COPIES;
   private boolean listingIncomplete;
+  private @Nullable Member unregisteredHolder;
   private String lastProblem = "no live server in another domain";
 
   /**
@@ -49,7 +51,7 @@ final class GroupCopier {
    *
    * @param leaving whether this server's copies are about to disappear; a peer that is itself
    *     stopping then does not count, or two servers could each rely on the other
-   * @param requiresRegistration whether only peers count whose process a leader has accepted
+   * @param requiresRegistration whether a copy on a process that no leader knows fails the pass. It still counts, so that no further copy is made.
    */
   GroupCopier(
       Context context,
@@ -106,7 +108,17 @@ final class GroupCopier {
             context.loop);
   }
 
+  /** No leader notices if the disks of a process that it has never seen are rolled back. */
+  private void recordHolder(Member peer) {
+    if (requiresRegistration && !context.peers.isRegistered(peer)) {
+      unregisteredHolder = peer;
+    }
+  }
+
   private void finishPass() {
+    if (unregisteredHolder != null) {
+      throw new IllegalStateException(unregisteredHolder.describe() + " has not registered since its start");
+    }
     if (goal.sync()) {
       context.syncedGroups.add(group, goal.peers());
     }
@@ -164,7 +176,7 @@ final class GroupCopier {
         .thenComposeAsync(
             pages ->
                 (leaving
-                        ? context.peers.checkServing(peer, requiresRegistration)
+                        ? context.peers.checkServing(peer)
                         : CompletableFuture.<Void>completedFuture(null))
                     .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer, page))),
             context.loop);
@@ -177,13 +189,16 @@ final class GroupCopier {
         .peers
         .listBlocks(
             peer,
-            requiresRegistration,
             group,
             tracker.getIncompleteAttempts(),
             goal.sync(),
             (page, flushed) -> {
               if (flushed || !goal.sync() || context.syncedGroups.contains(group, goal.peers())) {
-                pages.add(tracker.filterIncomplete(page));
+                BlockIndex neededCopies = tracker.filterIncomplete(page);
+                pages.add(neededCopies);
+                if (neededCopies.size() > 0) {
+                  recordHolder(peer);
+                }
               }
             })
         .thenApplyAsync(
@@ -203,7 +218,7 @@ final class GroupCopier {
     // The check avoids reading a batch for a peer that would reject it.
     return context
         .peers
-        .checkServing(peer, requiresRegistration)
+        .checkServing(peer)
         .thenCompose(
             ignored ->
                 runInSequence(
@@ -262,11 +277,12 @@ final class GroupCopier {
         .acquire(byteCount)
         .thenCompose(
             ignored ->
-                context.peers.push(peer, requiresRegistration, group, blocks, goal.sync(), hashes))
+                context.peers.push(peer, group, blocks, goal.sync(), hashes))
         .thenApply(
             accepted -> {
               if (accepted) {
                 context.throttle.recordCopied(byteCount);
+                recordHolder(peer);
                 tracker.recordCopies(peer, blocks.nioBuffer());
               }
               return accepted;

@@ -58,7 +58,6 @@ final class PeerClient implements AutoCloseable {
    */
   CompletableFuture<Void> listBlocks(
       Member peer,
-      boolean requiresRegistration,
       StoredGroup group,
       AttemptSet attempts,
       boolean flush,
@@ -72,7 +71,7 @@ final class PeerClient implements AutoCloseable {
             .setAttempts(ByteString.copyFrom(attempts.encode()))
             .setFlush(flush)
             .build();
-    return connectToPeer(peer, requiresRegistration)
+    return connectToPeer(peer)
         .thenCompose(connection -> listPages(connection, request, sink));
   }
 
@@ -91,8 +90,8 @@ final class PeerClient implements AutoCloseable {
   }
 
   /** Fails unless {@code peer} takes writes, and so will flush what it holds before it stops. */
-  CompletableFuture<Void> checkServing(Member peer, boolean requiresRegistration) {
-    return connectToPeer(peer, requiresRegistration)
+  CompletableFuture<Void> checkServing(Member peer) {
+    return connectToPeer(peer)
         .thenCompose(
             connection ->
                 connection.call(Methods.GET_PHASE, Empty.getDefaultInstance(), REQUEST_TIMEOUT))
@@ -111,7 +110,6 @@ final class PeerClient implements AutoCloseable {
    */
   CompletableFuture<Boolean> push(
       Member peer,
-      boolean requiresRegistration,
       StoredGroup group,
       ByteBuf blocks,
       boolean sync,
@@ -132,7 +130,7 @@ final class PeerClient implements AutoCloseable {
                     .setTopologyHash(sync ? 0 : hashes.topologyHash)
                     .setFailureHash(hashes.failureHash)
                     .setByteCount(blocks.readableBytes()));
-    return connectToPeer(peer, requiresRegistration)
+    return connectToPeer(peer)
         .thenCompose(
             connection ->
                 connection
@@ -151,6 +149,11 @@ final class PeerClient implements AutoCloseable {
               return reply.response().getDeletedSliceIndexesCount() == 0;
             },
             loop);
+  }
+
+  /** Returns whether a leader knew the process that has answered the last request to {@code peer}. */
+  boolean isRegistered(Member peer) {
+    return registeredConnections.containsKey(peer.serverId());
   }
 
   /** Returns the disk bandwidth of the peer that took the last push; 0 if unknown. */
@@ -182,34 +185,29 @@ final class PeerClient implements AutoCloseable {
             loop);
   }
 
-  private CompletableFuture<RpcConnection> connectToPeer(
-      Member peer, boolean requiresRegistration) {
-    return requiresRegistration
-        ? connectToPeer(peer)
-            .thenComposeAsync(connection -> checkRegistered(peer, connection), loop)
-        : connectToPeer(peer);
+  private CompletableFuture<RpcConnection> connectToPeer(Member peer) {
+    return openConnection(peer).thenComposeAsync(connection -> updateRegistration(peer, connection), loop);
   }
 
-  /** No leader notices if the disks of a process that it has never seen are rolled back. */
-  private CompletableFuture<RpcConnection> checkRegistered(Member peer, RpcConnection connection) {
+  private CompletableFuture<RpcConnection> updateRegistration(Member peer, RpcConnection connection) {
     if (connection.equals(registeredConnections.get(peer.serverId()))) {
       return CompletableFuture.completedFuture(connection);
     }
+    registeredConnections.values().removeIf(other -> !other.isOpen());
+    registeredConnections.remove(peer.serverId());
     return connection
         .call(Methods.GET_PHASE, Empty.getDefaultInstance(), REQUEST_TIMEOUT)
         .thenApplyAsync(
             notice -> {
-              if (notice.getUnregistered()) {
-                throw newFailure(peer, "has not registered since its start");
+              if (!notice.getUnregistered()) {
+                registeredConnections.put(peer.serverId(), connection);
               }
-              registeredConnections.values().removeIf(other -> !other.isOpen());
-              registeredConnections.put(peer.serverId(), connection);
               return connection;
             },
             loop);
   }
 
-  private CompletableFuture<RpcConnection> connectToPeer(Member peer) {
+  private CompletableFuture<RpcConnection> openConnection(Member peer) {
     Throwable recentFailure = recentConnectFailures.get(peer);
     if (recentFailure != null) {
       return CompletableFuture.failedFuture(recentFailure);

@@ -358,6 +358,22 @@ class ServerIdentityTest extends SimulationTestBase {
   }
 
   @Test
+  void restartWithoutALeaderMakesNoThirdCopy() {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(Durability.REPLICATED);
+    cluster.coordinators.killAll();
+    cluster.stopServer(server);
+    runSeconds(10);
+    writeInNewExecutor(handle);
+    runSeconds(10);
+
+    cluster.coordinators.electLeader();
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.getServers()).filteredOn(holder -> cluster.listBlocks(holder, handle.getKey(), 1).get(0).size() > 0).contains(server).hasSize(2);
+  }
+
+  @Test
   void plannedRestartAfterAMaintenanceLockStartsNoRepair() {
     startApplication(Topology.withoutRacks(3));
     var unused = snapshotUnderLock();
