@@ -11,7 +11,7 @@ A whole pass must follow the last failed connection, because the server may have
 A removed server also exited while a disk hid blocks. It now waits as for any stalled copy. The first version still lost them when the disk returned: the recheck depended on a repair epoch, which no leader raises for a removed server.
 
 **Rejected.** Marking attempts that an unconfirmed server had acknowledged needs no connection. But every attempt of a coordinator outage would be marked, and a real loss of one would wait 120 s.
-The addresses in the shuffle handle would miss servers that joined or moved later.
+The addresses in the shuffle handle alone would miss servers that joined or moved later. They are used as well, because a tester (a model) showed that a server of 0.2.0 relays the map without the list (`FormerMembersTest`).
 
 **What no fix can prevent.** If the reader cannot reach the removed server either, it reports a loss. That server looks like a destroyed one, whose removal is documented to turn the wait into the loss error.
 

@@ -382,3 +382,13 @@ Six servers to a machine started in 3 minutes, against 11 for 400 machines.
 
 A restart of 40 servers under Spark at `0d25cbb` started its last wave after 411 s. Its machines were released before the jobs ended, because the wait had been sized for the
 122 s of `90e3337`, so it has no delay figure. The drivers had logged only the planned failures. Why its waves took 22 s instead of 6 s was not traced; those on 20 servers take as long.
+
+## An upgrade of 400 simulated servers (0.2.1)
+
+`bin/faro-bench simulation --seeds 1 --servers 400 --fleet-upgrade` repeats what preceded both failures above. The upgrade starts during a repair, beside jobs that delete their shuffles. 12,000 more deletions follow
+in wave 5. In wave 10 the leader changes, and 165 servers reach the new one 15 s late.
+
+Seed 9101 took 20 waves and 225 s of simulated time, and 8 minutes of one core. Of its 6,187 jobs none failed, each server restarted once, and none was declared dead. With one declared rack the domains are
+uneven, and the same seed took 24 waves; that run was stopped before its final checks. `SimulationTest` runs the same with 60 servers.
+
+The simulation has no limit of open files and no shortage of CPU, and all its nodes run one version. So it does not show that 400 real machines pass.

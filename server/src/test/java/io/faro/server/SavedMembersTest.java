@@ -31,7 +31,10 @@ class SavedMembersTest extends ClusterFixture {
     TestClient admin = cluster.connect(1, Principal.of(Role.ADMIN));
     DiskRequest request = DiskRequest.newBuilder().setPath(directory.toString()).build();
     admin.call(Methods.DRAIN_DISK, request);
-    waitUntil(() -> coordinator.getHeartbeat(1).getLoad().getDisksList().stream().anyMatch(disk -> disk.getState().equals("drained")));
+    waitUntil(
+        () ->
+            coordinator.getHeartbeat(1).getLoad().getDisksList().stream()
+                .anyMatch(disk -> disk.getState().equals("drained")));
     // The next heartbeat shows that the server has processed the answer to that one.
     coordinator.raiseRepairEpoch(1);
     waitUntil(() -> coordinator.knowsCurrentMap(1));

@@ -53,7 +53,8 @@ final class SuccessionCheck {
   /** Returns whether {@code request} has recovered the planned stop of the registered process. */
   static boolean isCleanStart(ServerRecord server, RegisterServerRequest request) {
     RegisterServerRequest registered = server.getRegistration();
-    return request.getRecoveredIncarnation() == registered.getIncarnation() + registered.getResumeCount();
+    return request.getRecoveredIncarnation()
+        == registered.getIncarnation() + registered.getResumeCount();
   }
 
   /** Only a later process can have raised the repair epoch beyond the map of an earlier one. */
@@ -65,7 +66,8 @@ final class SuccessionCheck {
 
   /**
    * Returns whether other data directories have taken the id of those of {@code request}. If they
-   * have no saved map, as after a version before 0.2.1, their address tells, unless they are from the last planned stop.
+   * have no saved map, as after a version before 0.2.1, their address tells, unless they are from
+   * the last planned stop.
    */
   static boolean hasReplacedDirectories(
       ServerRecord server, RegisterServerRequest request, List<FormerMemberEntry> formerMembers) {
@@ -73,7 +75,8 @@ final class SuccessionCheck {
       return request.getConfirmedMapVersion() < server.getReplacementMapVersion();
     }
     String address = Address.parse(request.getAddress()).toString();
-    return !isCleanStart(server, request) && !address.equals(server.getMember().getAddress())
+    return !isCleanStart(server, request)
+        && !address.equals(server.getMember().getAddress())
         && formerMembers.stream()
             .map(FormerMemberEntry::getMember)
             .anyMatch(

@@ -69,8 +69,10 @@ class ServerRemovalTest {
     FakeServer replaced = cluster.servers.get(1);
     replaced.silent = true;
     cluster.runSeconds(15);
-    RegisterServerRequest.Builder request = replaced.newRegistration().clearConfirmedMapVersion().clearConfirmedIncarnation();
-    RegisterServerRequest first = request.clone().clearServerId().setAddress("temporary:1").setIncarnation(7).build();
+    RegisterServerRequest.Builder request =
+        replaced.newRegistration().clearConfirmedMapVersion().clearConfirmedIncarnation();
+    RegisterServerRequest first =
+        request.clone().clearServerId().setAddress("temporary:1").setIncarnation(7).build();
     cluster.call(leader -> leader.membership.registerServer(first));
 
     RegisterServerRequest moved = request.setIncarnation(8).setRecoveredIncarnation(7).build();

@@ -1,11 +1,14 @@
 package io.faro.core.placement;
 
+import io.faro.core.Address;
 import io.faro.core.Hashing;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable snapshot of the cluster's membership. Removed servers are absent. */
@@ -100,14 +103,30 @@ public final class ClusterMap {
   }
 
   /**
-   * Returns the servers that were removed or replaced after map {@code earlierVersion}. One that
-   * still runs may have blocks that it has not copied to the members yet.
+   * Returns the servers that were removed or replaced after {@code earlierMap}. One that still runs
+   * may have blocks that it has not copied to the members yet. Nodes before 0.2.1 drop the list of
+   * former members, so the two maps are compared too.
    */
-  public List<Member> listFormerMembersSince(long earlierVersion) {
-    return formerMembers.stream()
-        .filter(former -> former.mapVersion() > earlierVersion)
-        .map(FormerMember::member)
-        .toList();
+  public List<Member> listFormerMembersSince(ClusterMap earlierMap) {
+    Stream<Member> listed =
+        formerMembers.stream()
+            .filter(former -> former.mapVersion() > earlierMap.version)
+            .map(FormerMember::member);
+    Map<Map.Entry<Integer, Address>, Member> membersByProcess = new LinkedHashMap<>();
+    Stream.concat(listed, earlierMap.members.stream().filter(this::mayExclude))
+        .forEach(
+            member ->
+                membersByProcess.putIfAbsent(
+                    Map.entry(member.serverId(), member.address()), member));
+    return List.copyOf(membersByProcess.values());
+  }
+
+  /** A move in a planned restart leaves the repair epoch unchanged. */
+  private boolean mayExclude(Member earlier) {
+    Member current = findMember(earlier.serverId());
+    return current == null
+        || (!current.address().equals(earlier.address())
+            && current.repairEpoch() != earlier.repairEpoch());
   }
 
   public List<FormerMember> getFormerMembers() {

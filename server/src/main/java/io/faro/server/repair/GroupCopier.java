@@ -51,7 +51,8 @@ final class GroupCopier {
    *
    * @param leaving whether this server's copies are about to disappear; a peer that is itself
    *     stopping then does not count, or two servers could each rely on the other
-   * @param requiresRegistration whether a copy on a process that no leader knows fails the pass. It still counts, so that no further copy is made.
+   * @param requiresRegistration whether a copy on a process that no leader knows fails the pass. It
+   *     still counts, so that no further copy is made.
    */
   GroupCopier(
       Context context,
@@ -117,7 +118,8 @@ final class GroupCopier {
 
   private void finishPass() {
     if (unregisteredHolder != null) {
-      throw new IllegalStateException(unregisteredHolder.describe() + " has not registered since its start");
+      throw new IllegalStateException(
+          unregisteredHolder.describe() + " has not registered since its start");
     }
     if (goal.sync()) {
       context.syncedGroups.add(group, goal.peers());
@@ -275,9 +277,7 @@ final class GroupCopier {
     return context
         .throttle
         .acquire(byteCount)
-        .thenCompose(
-            ignored ->
-                context.peers.push(peer, group, blocks, goal.sync(), hashes))
+        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), hashes))
         .thenApply(
             accepted -> {
               if (accepted) {

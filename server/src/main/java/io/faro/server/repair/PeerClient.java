@@ -71,8 +71,7 @@ final class PeerClient implements AutoCloseable {
             .setAttempts(ByteString.copyFrom(attempts.encode()))
             .setFlush(flush)
             .build();
-    return connectToPeer(peer)
-        .thenCompose(connection -> listPages(connection, request, sink));
+    return connectToPeer(peer).thenCompose(connection -> listPages(connection, request, sink));
   }
 
   /** Makes {@code peer} verify {@code entries} of its listing. Later ones omit corrupt blocks. */
@@ -109,11 +108,7 @@ final class PeerClient implements AutoCloseable {
    * result is false, and no block is stored, if the peer has deleted one of their attempts.
    */
   CompletableFuture<Boolean> push(
-      Member peer,
-      StoredGroup group,
-      ByteBuf blocks,
-      boolean sync,
-      MapHashes hashes) {
+      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, MapHashes hashes) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -151,7 +146,9 @@ final class PeerClient implements AutoCloseable {
             loop);
   }
 
-  /** Returns whether a leader knew the process that has answered the last request to {@code peer}. */
+  /**
+   * Returns whether a leader knew the process that has answered the last request to {@code peer}.
+   */
   boolean isRegistered(Member peer) {
     return registeredConnections.containsKey(peer.serverId());
   }
@@ -186,10 +183,12 @@ final class PeerClient implements AutoCloseable {
   }
 
   private CompletableFuture<RpcConnection> connectToPeer(Member peer) {
-    return openConnection(peer).thenComposeAsync(connection -> updateRegistration(peer, connection), loop);
+    return openConnection(peer)
+        .thenComposeAsync(connection -> updateRegistration(peer, connection), loop);
   }
 
-  private CompletableFuture<RpcConnection> updateRegistration(Member peer, RpcConnection connection) {
+  private CompletableFuture<RpcConnection> updateRegistration(
+      Member peer, RpcConnection connection) {
     if (connection.equals(registeredConnections.get(peer.serverId()))) {
       return CompletableFuture.completedFuture(connection);
     }

@@ -370,7 +370,10 @@ class ServerIdentityTest extends SimulationTestBase {
     cluster.coordinators.electLeader();
     cluster.waitUntilHealthy();
 
-    assertThat(cluster.getServers()).filteredOn(holder -> cluster.listBlocks(holder, handle.getKey(), 1).get(0).size() > 0).contains(server).hasSize(2);
+    assertThat(cluster.getServers())
+        .filteredOn(holder -> cluster.listBlocks(holder, handle.getKey(), 1).get(0).size() > 0)
+        .contains(server)
+        .hasSize(2);
   }
 
   @Test

@@ -514,7 +514,7 @@ final class BlockLocator implements LocateCall.Listener {
   }
 
   private List<Member> listFormerMembers(ClusterMap clusterMap) {
-    return clusterMap.listFormerMembersSince(handle.getClusterMapVersion());
+    return clusterMap.listFormerMembersSince(handle.decodeClusterMap());
   }
 
   /** The earlier locations of a running read are renewed, so that a loss names all its attempts. */
