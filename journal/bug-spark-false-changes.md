@@ -6,6 +6,9 @@
 read a range of partitions in another order than Faro. `FallbackBlocks` now fetches batches of 4 MiB with Spark's fetcher and delivers them in Faro's order. Early blocks wait in 16 MiB, and one that does
 not fit is fetched again. Test: `FallbackOrderIT`. Cost: batches do not overlap, and adjacent blocks are not fetched as one. Not measured.
 
+A tester (a model) then found that two `reduceByKey` of doubles still failed when they moved from Faro to the fallback. Spark's writer sorts combined records by hash code, and the iterator that Faro used
+does not. That order decides the collisions in the reducer's table. Faro now sorts likewise (`combinesInTheSameOrderAsFromFaro`), at the cost that Spark's writer has. Not measured.
+
 **Enum keys under Kryo.** Kryo's bytes do not delimit entries, and an entry's bytes depend on the class names and references before it, so entries cannot be hashed separately.
 The plugin instead makes Kryo write JDK tables with enum keys sorted by name, in the same format. Test: `LineageRollbackIT.acceptsHashTablesWithEnumKeysInAnotherOrderWithKryo`. Cost: one sort for each such table.
 

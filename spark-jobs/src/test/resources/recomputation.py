@@ -56,16 +56,18 @@ def check_deterministic_job(context: SparkContext, gate_directory: str) -> None:
 
 
 def check_job_with_lists_and_sums(context: SparkContext, gate_directory: str) -> None:
-    """The second shuffle's lists and float sums depend on the order in which the first is read."""
+    """The second shuffle's lists, dicts and float sums depend on the order in which the first is read."""
     totals = (
         context.range(ID_COUNT, numSlices=4)
         .map(lambda id: (id % 97, id))
         .groupByKey(2)
         .map(lambda group: (group[0] % 8, (list(group[1]), sum(1 / (id + 1) for id in group[1]))))
-        .reduceByKey(lambda left, right: (left[0] + right[0], left[1] + right[1]), 4)
+        .mapValues(lambda total: (*total, {str(id): id for id in total[0]}))
+        .reduceByKey(lambda left, right: (left[0] + right[0], left[1] + right[1], {**left[2], **right[2]}), 4)
     )
     rows = wait_after_reading(totals, gate_directory).collect()
     assert sorted(id for _, total in rows for id in total[0]) == list(range(ID_COUNT))
+    assert all(list(total[2].values()) == total[0] for _, total in rows)
 
 
 def create_random_ids(context: SparkContext) -> "RDD[tuple[float, int]]":

@@ -121,6 +121,24 @@ class AdaptivePlanIT {
   }
 
   @Test
+  void sortsFewRowsUnderAVeryLargeLimit() {
+    spark.runApplication(
+        (session, context) -> {
+          // A top-k sort would allocate two references for each row of the limit, which is 8 GB.
+          session
+              .createDataset(createIntegers(context, 100, 2).rdd(), Encoders.INT())
+              .createTempView("numbers");
+          String text =
+              "SELECT value, rank() OVER (ORDER BY count(*)) FROM numbers"
+                  + " GROUP BY value ORDER BY value LIMIT 999999999";
+          assertThat(session.sql(text).collectAsList())
+              .extracting(row -> row.getInt(0))
+              .hasSize(100)
+              .isSorted();
+        });
+  }
+
+  @Test
   void failsPlanThatSkipsWrittenPartitionsWithoutTheDigest() {
     Gate marker = this.marker;
     spark.runApplication(

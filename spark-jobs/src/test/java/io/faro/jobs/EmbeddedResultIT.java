@@ -27,6 +27,7 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /**
@@ -78,6 +79,30 @@ class EmbeddedResultIT {
           assertThatThrownBy(rows::collect).hasMessageMatching(NONDETERMINISM_ERROR);
           Dataset<Row> newBase = createRandomGroups(session, context);
           assertGroupSizes(newBase.join(broadcastSizes(newBase), "group").collectAsList());
+        });
+  }
+
+  @Test
+  @ExpectedToFail("no RDD shows whether its plan has the old broadcast")
+  void acceptsNewQueryOnAShuffleThatWasBroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          base.join(broadcastSizes(base), "group").collectAsList();
+          loseFirstShuffle(context);
+          assertGroupSizes(base.join(broadcastSizes(base), "group").collectAsList());
+        });
+  }
+
+  @Test
+  @ExpectedToFail("Spark runs a top-k sort in an operator's scope, like a subquery")
+  void acceptsJobsAfterACollectedTopKSort() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          base.sort("group").limit(5).collectAsList();
+          loseFirstShuffle(context);
+          assertThat(base.collectAsList()).hasSize(ID_COUNT);
         });
   }
 

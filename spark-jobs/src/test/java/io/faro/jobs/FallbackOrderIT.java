@@ -14,6 +14,7 @@ import org.apache.spark.HashPartitioner;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.Function2;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
@@ -87,12 +88,31 @@ class FallbackOrderIT {
 
   @Test
   void readsRangeOfPartitionsInTheSameOrderAsFromFaro() throws Exception {
-    File file = environment.createDirectory().resolve("rows").toFile();
+    assertSameResultAsFromFaro((session, context) -> readCoalescedIds(session));
+  }
+
+  /** The order of a block's records decides the collisions in the reducer's hash table. */
+  @Test
+  void combinesInTheSameOrderAsFromFaro() throws Exception {
+    assertSameResultAsFromFaro(
+        (session, context) ->
+            createIntegers(context, 5000, 2)
+                .mapToPair(id -> new Tuple2<>("key " + id % 3000, id))
+                .reduceByKey(Integer::sum, 3)
+                .collect()
+                .toString());
+  }
+
+  private void assertSameResultAsFromFaro(Function2<SparkSession, JavaSparkContext, String> job)
+      throws Exception {
+    File file = environment.createDirectory().resolve("result").toFile();
     spark.runApplication(
-        (session, context) -> Files.writeString(file.toPath(), readCoalescedIds(session)));
+        (session, context) -> Files.writeString(file.toPath(), job.call(session, context)));
     runWithoutCluster(
         (session, context) -> {
-          assertThat(readCoalescedIds(session)).isEqualTo(Files.readString(file.toPath()));
+          assertThat(job.call(session, context).equals(Files.readString(file.toPath())))
+              .as("equal results")
+              .isTrue();
           assertThat(getFallbackCount(context)).isPositive();
         });
   }

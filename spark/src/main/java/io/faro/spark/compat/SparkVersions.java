@@ -19,6 +19,7 @@ import org.apache.spark.storage.BlockManagerId;
 import org.apache.spark.util.collection.ExternalSorter;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
+import scala.Some;
 import scala.collection.Seq;
 import scala.math.Ordering;
 
@@ -119,15 +120,36 @@ public final class SparkVersions {
     }
   }
 
-  /** Reads a private field that the class of {@code owner} declares. */
-  public static <T> T getField(Object owner, String fieldName, Class<T> type) {
+  /**
+   * Makes a filled sorter iterate in the order in which Spark's own writer emits combined records.
+   * Its iterator sorts by hash code only after a spill or if it has an ordering. An ordering from
+   * the start would keep the merge of spills from combining keys with equal hash codes.
+   */
+  public static void sortByHashCode(ExternalSorter<?, ?, ?> sorter) {
     try {
-      Field field = owner.getClass().getDeclaredField(fieldName);
-      field.setAccessible(true);
-      return type.cast(field.get(owner));
+      Field ordering = findField(sorter, "ordering");
+      if (sorter.numSpills() == 0 && ((Option<?>) ordering.get(sorter)).isEmpty()) {
+        // Only its presence matters, because the sorter has already selected its comparator.
+        ordering.set(sorter, new Some<>(null));
+      }
     } catch (ReflectiveOperationException e) {
       throw propagateFailure(e);
     }
+  }
+
+  /** Reads a private field that the class of {@code owner} declares. */
+  public static <T> T getField(Object owner, String fieldName, Class<T> type) {
+    try {
+      return type.cast(findField(owner, fieldName).get(owner));
+    } catch (ReflectiveOperationException e) {
+      throw propagateFailure(e);
+    }
+  }
+
+  private static Field findField(Object owner, String fieldName) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(fieldName);
+    field.setAccessible(true);
+    return field;
   }
 
   private static RuntimeException propagateFailure(Throwable failure) {

@@ -12,6 +12,7 @@ import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Collections;
 import org.apache.spark.Partitioner;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.TaskContext;
@@ -20,10 +21,12 @@ import org.apache.spark.serializer.Serializer;
 import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
 import org.apache.spark.shuffle.ShuffleWriter;
 import org.apache.spark.util.TaskCompletionListener;
+import org.apache.spark.util.collection.ExternalSorter;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.Product2;
 import scala.collection.Iterator;
+import scala.collection.JavaConverters;
 
 /** Writes one map attempt. It returns a status only after every block is saved. */
 public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
@@ -95,14 +98,19 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
       records = records.map(this::updateRowChecksum);
     }
     if (dependency.mapSideCombine()) {
-      records =
+      ExternalSorter<Object, Object, Object> sorter =
           SparkVersions.createSorter(
-                  context,
-                  dependency.aggregator(),
-                  Option.apply(partitioner),
-                  dependency.keyOrdering(),
-                  serializer)
-              .insertAllAndUpdateMetrics(records);
+              context,
+              dependency.aggregator(),
+              Option.apply(partitioner),
+              dependency.keyOrdering(),
+              serializer);
+      sorter.insertAll(records);
+      // A reducer must get the same order if this map is recomputed in a fallback.
+      SparkVersions.sortByHashCode(sorter);
+      records =
+          sorter.insertAllAndUpdateMetrics(
+              JavaConverters.asScalaIterator(Collections.emptyIterator()));
     }
     while (records.hasNext()) {
       Product2<Object, Object> record = records.next();
