@@ -6,6 +6,8 @@
 
 **Fix.** While a server is leaving, a loss or move among a group's watched servers makes it check that group, whatever its durability. That also covers the copy of a removed server and of a failed flush.
 
-**Test.** `DecommissionTest.copiesADiskGroupAgainAfterTheLossOfItsTarget`.
+Another tester (a model) paused the server during the loss and removed it as dead. It exited at once, by its outdated map. It now first gets the leader's map, and checks again unless its removal is the only change.
+
+**Tests.** `DecommissionTest.copiesADiskGroupAgainAfterTheLossOfItsTarget` and `ServerIdentityTest.decommissionedServerRechecks...`.
 
 **Cost.** One more listing of those groups after each failure or join during a decommission.

@@ -25,6 +25,7 @@ final class RemovalExit {
   private final Supplier<CompletableFuture<ClusterMap>> mapSource;
   private boolean mapCurrent;
   private boolean mapRequested;
+  private boolean awaitsMap;
   private long minPendingBytes = Long.MAX_VALUE;
   private long repairedBytes;
   private long checkedLossCount;
@@ -44,8 +45,9 @@ final class RemovalExit {
   /** Call it before the membership state changes. */
   void start() {
     checkedLossCount = state.storeEvents.getReportedLossCount();
-    // A finished decommission needs no second check.
-    drain.setExitBlocked(!isCopyFinished());
+    // A target of the copies so far may have failed since this server's last map.
+    awaitsMap = state.getRepairProgress().leaving();
+    drain.setExitBlocked(true);
     drain.requestExit();
     pollProgress();
   }
@@ -79,7 +81,10 @@ final class RemovalExit {
       checkedLossCount = lossCount;
       recheckStart = state.repair.recheckGroups();
     }
-    return recheckStart.isDone() && state.isEvacuated();
+    return !awaitsMap
+        && recheckStart.isDone()
+        && state.getRepairProgress().clusterMap().getVersion() == state.getClusterMap().getVersion()
+        && state.isEvacuated();
   }
 
   private boolean isStalled() {
@@ -103,7 +108,11 @@ final class RemovalExit {
             (map, failure) -> {
               mapRequested = false;
               mapCurrent = failure == null;
-              if (mapCurrent && map.getVersion() > state.getClusterMap().getVersion()) {
+              awaitsMap &= !mapCurrent;
+              // A finished copy needs no second check if the removal is the only change.
+              long knownVersion =
+                  state.getClusterMap().getVersion() + (state.isEvacuated() ? 1 : 0);
+              if (mapCurrent && map.getVersion() > knownVersion) {
                 state.setClusterMap(map);
               }
             },

@@ -10,6 +10,8 @@ import io.faro.coordinator.state.InitialStates;
 import io.faro.core.Durability;
 import io.faro.testing.simulation.SimulatedClient.Shuffle;
 import io.faro.testing.support.SimulatedDisks.Condition;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
@@ -124,6 +126,29 @@ class ServerIdentityTest extends SimulationTestBase {
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
         .withCauseInstanceOf(DataLossException.class);
+  }
+
+  @Test
+  void decommissionedServerRechecksItsCopiesIfItMissedALossBeforeItsRemoval() {
+    startApplication(Topology.withoutRacks(2));
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(server.getName()).build();
+    cluster.pollUntilClear(
+        () ->
+            cluster.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned()
+                ? ""
+                : "it still copies");
+    server.getProcess().pause();
+    cluster.waitUntilDead(server);
+    cluster.getServers().get(1).erase(SECOND);
+    runSeconds(5);
+
+    cluster.removeServer(server);
+    server.getProcess().resume();
+    cluster.waitUntil("the exit", server::isRemoved);
+
+    assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
   }
 
   @Test
