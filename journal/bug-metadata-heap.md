@@ -23,7 +23,7 @@ and started as this version with the same `-Xmx`. Another application's shuffle 
 
 Appends to pinned groups start no scan, so 0.2.0 had never needed the repair's copy of the group list, which adds about 180 bytes to each group's 410. A start always scans.
 Smaller objects alone could not make up for that. So while the list would not fit, the server scans nothing, and reports all its bytes as under-replicated. It serves reads and
-applies deletions. The first scan that fits accounts for every change of the map since.
+applies deletions. The first scan that fits accounts for every change of the map since. The last row then worked with 260,000 groups.
 
 **Tests.** `HeapBudgetTest`, `CheckpointTest`, `FullHeapIT`. A checkpoint of 1.18 GB and 12 million runs was written and read once outside the tests.
 
