@@ -17,11 +17,15 @@ The run fails without its fault, so it does not measure the fault. In the first 
 minutes. The eight disks transfer 336 MB in 5 s, and all buffers hold 268 MB. Even with every buffer full of the right blocks, and no write, they need 8 s for the rest.
 [disk-scheduling.md](disk-scheduling.md) shows that they are busy throughout, with no amplification. A better order could help some jobs; no proof covers each single wait.
 
-**The replacement** adds `--finish-time 60s`, which spreads the resumptions over a minute. The jobs, seed, servers, upgrades and checker are the same, and every wait of every job is
-still limited to 5 s. The option was chosen before the run, for about a fifth of the disks' bandwidth. It no longer has the burst, which `faults` keeps.
+**The first replacement** added `--finish-time 60s`, which spreads the resumptions over a minute and keeps the 5 s for every wait. A reviewer (a model) found it weaker:
+the burst also checks that no job fails on saturated disks, and that writes and small reads pass large reads.
+
+**So the unchanged run stays too,** and `check-history` gets its last 20 s as a fault of the impact `saturated_disks`. That excuses only a stage that reads over 1 MiB, and only
+from the 5 s. On 8 idle cores and a tmpfs, the unchanged run had 36 violations, all of such reads, and none with that fault. **Its longest write took 4.8 s, so the margin is
+small:** the first two runs of the table, on a shared disk and on shared cores, still have 11 and 34 violations under this rule. `HistoryCheckerTest` tests it.
 
 **A wrong lead.** In the first run, `disk` writes took up to 36 s during an upgrade. For those 45 s, writes of 1 KB took about 1 s on all eight servers, which shared
-one real disk with other tests. The other two runs had their data on a tmpfs, below the same throttle.
+one real disk with other tests. The other runs had their data on a tmpfs, below the same throttle.
 
 ## `overload --stopped-domains 3`
 

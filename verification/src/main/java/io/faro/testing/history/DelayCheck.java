@@ -19,6 +19,8 @@ final class DelayCheck extends JobCheck {
   /** A read that fails because it reached the wait limit ends after the limit. */
   private static final long FAILED_READ_LIMIT_MILLIS = READ_WAIT_LIMIT_MILLIS + 5_000;
 
+  private static final long MAX_SMALL_READ_BYTES = 1 << 20;
+
   DelayCheck(JobHistory job, Consumer<Violation> violations) {
     super(job, violations);
   }
@@ -56,7 +58,9 @@ final class DelayCheck extends JobCheck {
     computeDelayMillis(job, shortWaits)
         .forEach(
             (fault, delayMillis) -> {
-              if (delayMillis > REDIRECT_LIMIT_MILLIS && !isRepeated(fault)) {
+              if (delayMillis > REDIRECT_LIMIT_MILLIS
+                  && !isSaturation(fault)
+                  && !isRepeated(fault)) {
                 reportViolation(
                     Guarantee.JOB_DELAY_LIMIT, "waited " + delayMillis + " ms during " + fault);
               }
@@ -70,13 +74,17 @@ final class DelayCheck extends JobCheck {
   private boolean isRepeated(Fault fault) {
     Interval interior = new Interval(fault.time().startMillis() + 1, fault.time().endMillis() - 1);
     return job.findFaults(interior).stream()
-            .filter(other -> other.impact() != Impact.ONE_COPY_WITHDRAWN)
+            .filter(other -> other.impact() != Impact.ONE_COPY_WITHDRAWN && !isSaturation(other))
             .count()
         > 1;
   }
 
   private boolean isLimited(Wait wait) {
-    List<Fault> faults = job.findFaults(wait.time());
+    List<Fault> overlapping = job.findFaults(wait.time());
+    if (overlapping.stream().anyMatch(DelayCheck::isSaturation) && isLargeRead(wait)) {
+      return false;
+    }
+    List<Fault> faults = overlapping.stream().filter(fault -> !isSaturation(fault)).toList();
     // Without a second copy, a read waits for each server that may hold a missing block.
     boolean waitsForServer =
         wait.operation() == Operation.READ
@@ -85,6 +93,21 @@ final class DelayCheck extends JobCheck {
     return waitsForServer
         ? faults.isEmpty()
         : faults.stream().allMatch(fault -> fault.impact().hasDelayLimit());
+  }
+
+  private static boolean isSaturation(Fault fault) {
+    return fault.impact() == Impact.SATURATED_DISKS;
+  }
+
+  private boolean isLargeRead(Wait wait) {
+    long byteCount =
+        job.getEvents(Read.class).stream()
+            .filter(read -> read.time().startMillis() >= wait.time().startMillis())
+            .filter(read -> read.time().endMillis() <= wait.time().endMillis())
+            .flatMap(read -> read.delivered().stream())
+            .mapToLong(Event.Content::byteCount)
+            .sum();
+    return wait.operation() == Operation.READ && byteCount > MAX_SMALL_READ_BYTES;
   }
 
   private void checkLength(Guarantee promise, Interval time, long limitMillis) {

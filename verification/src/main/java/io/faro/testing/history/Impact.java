@@ -11,6 +11,11 @@ public enum Impact {
    */
   MASKED,
   /**
+   * No node has a fault, but reads exceed the disks' bandwidth. Only a stage that reads more than 1
+   * MiB may wait longer than it otherwise could.
+   */
+  SATURATED_DISKS,
+  /**
    * Any number of servers are down or overloaded for less than the read wait limit. No error is
    * allowed.
    */
@@ -36,7 +41,7 @@ public enum Impact {
 
   public boolean allowsLoss(Durability durability) {
     return switch (this) {
-      case MASKED, OUTAGE, LONG_OUTAGE -> false;
+      case MASKED, SATURATED_DISKS, OUTAGE, LONG_OUTAGE -> false;
       case ONE_COPY_WITHDRAWN, ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED ->
           durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;

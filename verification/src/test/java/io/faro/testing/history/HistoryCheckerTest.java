@@ -196,6 +196,25 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void saturatedDisksExcuseOnlyTheDelayOfALargeRead() {
+    Interval time = new Interval(500, 9_000);
+    Fault burst = newFault(Impact.SATURATED_DISKS, time);
+    Wait write = new Wait(JOB, time, Operation.WRITE);
+    Wait read = new Wait(JOB, time, Operation.READ);
+    Content large = newContent(13, 0, new int[(1 << 20) + 1]);
+    Event attempt = new Attempt(JOB, WRITE_TIME, 2, 13, true, List.of(large), null, null);
+    Event commit = new Commit(JOB, 13);
+    Event largeRead = new Read(JOB, time, ALL, new Range(2, 3), List.of(large), null);
+
+    assertThat(check(burst, attempt, commit, largeRead, read, write))
+        .containsExactly(WRITE_REDIRECT_LIMIT);
+    assertThat(check(attempt, commit, largeRead, read)).containsExactly(JOB_DELAY_LIMIT);
+    assertThat(check(DISK, burst, newRead(null, FIRST, SECOND), read))
+        .containsExactly(JOB_DELAY_LIMIT);
+    assertThat(check(burst, newRead(UNAVAILABLE))).containsExactly(NO_FAILED_JOB);
+  }
+
+  @Test
   void addsTheDelaysOfOneFault() {
     Wait write = new Wait(JOB, new Interval(0, 2_600), Operation.WRITE);
     Wait read = new Wait(JOB, new Interval(3_000, 5_600), Operation.READ);
