@@ -9,3 +9,5 @@
 **Test.** `LossProofTest.aSearchWithoutATimeoutFindsTheServersThatReplacedAllOfItsHandle`.
 
 **Cost.** One more round trip, or about 2.5 s if neither a server nor a coordinator answers.
+
+A second tester, a model, showed that the search's last request for the map ended before a silent first coordinator had timed out. Its timeout now grows by 1.5 s for each further coordinator.

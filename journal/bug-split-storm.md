@@ -21,5 +21,8 @@ A test that paused the servers in turns caused real timeouts everywhere, in whic
 **Result.** On 8 cores beside a load average of 50 to 200, every group stayed on 3 servers, and no descriptors ran out. The longest redirects with seed 403122 were 3.9 s (first rule, with the counters), 2.4 s and 2.7 s.
 With seeds 7311 (first rule), 7312 and 7321 they were 1.6 s, 3.2 s and 3.6 s. The target of 1 s is still missed. In the warm-up, which the scenario excludes because all 22 JVMs are cold, they reached 6.6 s.
 
-**Cost.** If a rack fails while other servers answer late, its servers time out one after another. Servers that are really silent for 1.5 s are still left, so a fleet that stalls that long can still spread a group.
+**A new bug.** A tester, a model, lost one of two racks while the other answered after 550 ms. Its servers timed out one after another, and writes took over 10 s. Late answers no longer excuse the rack of a server that has just timed out.
+Suspecting and probing that rack gave 6.5 s in `SpareSearchTest.savesWithinTheLimitIfOneRackIsSilentAndTheOtherAnswersLate`. The test passed its 5 s once the slice also stopped waiting for their timeouts.
+
+**Cost.** If servers without a common rack fail while the others answer late, they time out one after another. Servers that are really silent for 1.5 s are still left, so a fleet that stalls that long can still spread a group.
 The lead about [the location hint](bug-deep-location-hint.md) concerns reads, and played no part here: no read had begun when the collapse did.

@@ -223,8 +223,12 @@ class LossProofTest extends ClientTestBase {
     assertThat(await(search, Duration.ofSeconds(70))).containsExactly(0);
   }
 
-  @Test
-  void aSearchWithoutATimeoutFindsTheServersThatReplacedAllOfItsHandle() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSearchWithoutATimeoutFindsTheServersThatReplacedAllOfItsHandle(boolean firstIsSilent) {
+    if (firstIsSilent) {
+      startMapCoordinator().pause();
+    }
     startMapCoordinator();
     startCluster(3);
     commitAttempt(0, 100);
@@ -238,7 +242,7 @@ class LossProofTest extends ClientTestBase {
     CompletableFuture<long[]> search =
         newOtherClient().findMissingAttempts(handle, newRequest(0, 4), Duration.ZERO);
 
-    assertThat(await(search, SECOND)).isEmpty();
+    assertThat(await(search, firstIsSilent ? Duration.ofSeconds(5) : SECOND)).isEmpty();
   }
 
   @Test

@@ -79,6 +79,29 @@ class SpareSearchTest extends ClientTestBase {
 
   @Test
   void savesWithinTheLimitIfOneOfTwoRacksIsSilent() {
+    declareTwoRacks();
+    isolateEvenRack();
+
+    await(startAttempt(0, 100), REDIRECT_LIMIT);
+
+    assertThat(listHolderIds()).contains(1);
+  }
+
+  @Test
+  void savesWithinTheLimitIfOneRackIsSilentAndTheOtherAnswersLate() {
+    declareTwoRacks();
+    for (int serverId = 1; serverId <= SERVER_COUNT; serverId += 2) {
+      network.addLatency(getServer(serverId).host, Duration.ofMillis(550));
+    }
+    for (int attemptId = 0; attemptId < 5; attemptId++) {
+      await(startAttempt(attemptId, 100), REDIRECT_LIMIT);
+    }
+    isolateEvenRack();
+
+    await(startAttempt(5, 100), REDIRECT_LIMIT);
+  }
+
+  private void declareTwoRacks() {
     publishClusterMap(
         server ->
             new Member(
@@ -89,12 +112,11 @@ class SpareSearchTest extends ClientTestBase {
                 Member.Status.ACTIVE,
                 0));
     createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 3)));
+  }
+
+  private void isolateEvenRack() {
     for (int serverId = 2; serverId <= SERVER_COUNT; serverId += 2) {
       isolateServer(serverId);
     }
-
-    await(startAttempt(0, 100), REDIRECT_LIMIT);
-
-    assertThat(listHolderIds()).contains(1);
   }
 }

@@ -8,6 +8,7 @@ import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -60,7 +61,7 @@ final class CoordinatorMapSource {
     }
     requesting = true;
     context.runOnCompletion(
-        requestMap(coordinators, knownVersion),
+        requestMap(coordinators, knownVersion, REQUEST_TIMEOUT),
         (clusterMap, failure) -> {
           requesting = false;
           if (failure == null) {
@@ -96,8 +97,11 @@ final class CoordinatorMapSource {
       confirmer = newCoordinatorClient();
     }
     long requestNanos = context.getNanos();
+    // Each silent coordinator delays the call.
+    Duration timeout =
+        REQUEST_TIMEOUT.plus(RpcConnection.SILENCE_TIMEOUT.multipliedBy(addresses.size() - 1));
     context.runOnCompletion(
-        requestMap(confirmer, knownVersion),
+        requestMap(confirmer, knownVersion, timeout),
         (clusterMap, failure) -> {
           if (failure == null) {
             onMap.accept(clusterMap, requestNanos);
@@ -126,7 +130,8 @@ final class CoordinatorMapSource {
     return new CoordinatorClient(rpcClient, context.loop(), addresses, Notification.Listener.NONE);
   }
 
-  private CompletableFuture<ClusterMap> requestMap(CoordinatorClient client, long knownVersion) {
+  private CompletableFuture<ClusterMap> requestMap(
+      CoordinatorClient client, long knownVersion, Duration timeout) {
     context.metrics().add(ClientMetrics.Counter.COORDINATOR_REQUESTS, 1);
     ClusterMapRequest request =
         ClusterMapRequest.newBuilder()
@@ -134,7 +139,7 @@ final class CoordinatorMapSource {
             .setClusterId(rpcClient.credential().get().getClusterId())
             .build();
     return client
-        .call(Methods.GET_CLUSTER_MAP, request, REQUEST_TIMEOUT)
+        .call(Methods.GET_CLUSTER_MAP, request, timeout)
         .thenApply(response -> ProtoConversions.decodeClusterMap(response.getMemberList()));
   }
 }

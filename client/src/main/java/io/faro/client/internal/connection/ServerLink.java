@@ -150,10 +150,23 @@ public final class ServerLink {
 
   /**
    * Returns whether no failure is known, but a probe has been unanswered for {@code minAge} while
-   * answers are not generally late.
+   * no general delay explains that.
    */
   public boolean isSuspected(Duration minAge) {
-    return !hasFailed() && !isResponsive() && isProbePending(minAge) && !table.areAnswersLate();
+    return !hasFailed() && !isResponsive() && isProbePending(minAge) && isSilenceSignificant();
+  }
+
+  /** Returns whether a server of this one's rack has recently failed by silence. */
+  public boolean isInFailingRack() {
+    return table.hasRecentTimeoutInRack(member.rackHash());
+  }
+
+  /**
+   * Returns whether a short silence is a sign of a failure. Late answers of other servers explain
+   * it, unless its rack is failing.
+   */
+  public boolean isSilenceSignificant() {
+    return !table.areAnswersLate() || isInFailingRack();
   }
 
   /** Returns whether the server says that it would not hear of its removal from the cluster. */
@@ -587,7 +600,7 @@ public final class ServerLink {
       wasSilent = true;
       // A restarted server is slow while all clients connect, which says nothing about the others.
       if (!drained && member.status() != Member.Status.MAINTENANCE) {
-        table.recordTimeout();
+        table.recordTimeout(member);
       }
     }
     drained = newState == State.DRAINING || (drained && newState != State.UP);

@@ -61,6 +61,7 @@ public final class ServerTable {
 
   private long lastFailureNanos;
   private long lastTimeoutNanos;
+  private int lastTimeoutRackHash;
 
   public ServerTable(ClientContext context, Credential credential) {
     this.context = context;
@@ -286,7 +287,8 @@ public final class ServerTable {
     }
   }
 
-  void recordTimeout() {
+  void recordTimeout(Member member) {
+    lastTimeoutRackHash = member.rackHash();
     lastTimeoutNanos = context.getNanos();
   }
 
@@ -301,6 +303,12 @@ public final class ServerTable {
   /** Returns whether this client or the fleet is so slow that only a timeout shows a failure. */
   public boolean areAnswersLate() {
     return context.lateServers().areAnswersLate(context.getNanos());
+  }
+
+  boolean hasRecentTimeoutInRack(int rackHash) {
+    return rackHash != 0
+        && rackHash == lastTimeoutRackHash
+        && !context.hasElapsed(lastTimeoutNanos, LateServers.MEMORY);
   }
 
   long getLastFailureNanos() {

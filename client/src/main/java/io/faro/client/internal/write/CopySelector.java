@@ -172,7 +172,8 @@ final class CopySelector {
 
   private boolean isAwaited(int index) {
     return isUnconfirmed(index)
-        && !(requiresAnswer && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
+        && !((requiresAnswer || getLink(index).isInFailingRack())
+            && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
   }
 
   /** In a busy fleet, the server that shows no delay is often one that is unreachable. */

@@ -6,6 +6,7 @@ import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
+import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.ServerWatch;
 import io.faro.client.internal.write.Copy.State;
 import io.faro.core.Durability;
@@ -402,25 +403,29 @@ final class Slice {
    * the servers that are merely slow, and cause further timeouts.
    */
   private void watchSparesIfSilent() {
-    if (context.sockets().hasShortage() || sender.getServers().areAnswersLate()) {
+    if (context.sockets().hasShortage()) {
       return;
     }
+    ServerTable servers = sender.getServers();
     int depth = 0;
     if (countMissingCopies() > 0
-        && sender.getServers().hasRecentTimeout()
+        && (servers.hasRecentTimeout() || servers.areAnswersLate())
         && watch.hasServer(link -> link.isSuspected(ServerLink.PING_INTERVAL))) {
       int spareLimit = candidates.getSpareLimit();
       depth =
           consideredCount <= spareLimit
               ? spareLimit
               : Math.min(candidates.size(), consideredCount * spareLimit);
-    } else if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
+    } else if (!servers.areAnswersLate()
+        && context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
         && watch.hasServer(link -> link.isWritable() && !link.isResponsive())
         && !sender.isDelayCommon()) {
       depth = candidates.getSpareLimit();
     }
     for (int index = 0; index < depth; index++) {
-      watch.add(candidates.getLink(index));
+      if (candidates.getLink(index).isSilenceSignificant()) {
+        watch.add(candidates.getLink(index));
+      }
     }
   }
 
