@@ -54,9 +54,3 @@ The other modified test files only gained tests.
 | P49 | After a failover, repair can start after 60 s for a server that its peers still reach, or if they run an earlier version. | [Restored](bug-majority-loss-starts-no-repair.md) for servers that have failed. |
 | P167 | A version that has served is left only with the coordinators' consent. | Cost of C2's fix. |
 | P97 | An added disk is lost if all of `data-dirs` is replaced. | Narrow conditions. |
-
-## A later change of the simulation
-
-Seed 9510050 erased a server while the only other copy was on a failed disk. The status showed no pending bytes, and the next fault erased that disk 60 ms after its own fault had ended, before any probe.
-Two overlapping failures had left no readable copy, so the loss was real and no repair could have run. A disk fault now lasts until the status shows the disk working. The status still does not count such blocks:
-keeping every incomplete group pending would refuse the lock under which a dead disk is replaced. No second model has checked this change.

@@ -94,14 +94,6 @@ final class OverlappingFaults {
     cluster.scheduler.runFor(cluster.drawDuration(45));
     server.getBadSector().mend();
     server.getDisks().setCondition(directory, Condition.HEALTHY);
-    // The fault lasts until the server's next probe. Before that, no repair can read the disk.
-    cluster.scheduler.runFor(RepairMonitor.REPORT_DELAY);
-    cluster.pollUntilClear(
-        () ->
-            cluster.getStatus(server).getLoad().getDisksList().stream()
-                    .anyMatch(disk -> disk.getState().equals("failed"))
-                ? server.getName() + " has a failed disk"
-                : "");
   }
 
   /** Only a read finds a bad sector, so all blocks are read once from a cold cache. */

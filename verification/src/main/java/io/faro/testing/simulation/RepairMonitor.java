@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 /** Polls the status as an operator does, and runs a {@link CopyCheck} when repair has finished. */
 final class RepairMonitor {
   /** Two heartbeats, so that the status accounts for the attempts that the check covers. */
-  static final Duration REPORT_DELAY = Duration.ofMillis(2500);
+  private static final Duration REPORT_DELAY = Duration.ofMillis(2500);
 
   private final SimulatedCluster cluster;
   private final Supplier<List<CopyCheck.Shuffle>> shuffles;
