@@ -49,8 +49,8 @@ The other modified test files only gained tests.
 | B9, P26 | Without a leader, a real loss gives `DataUnavailableException` after 120 s. | Only a complete view proves a loss. |
 | P135 | A referenced Dataset keeps its shuffles. | Deleting them gave wrong answers. |
 | P125, P129, P130 | A rollback can take one more stage attempt, and more jobs fail as nondeterministic. | A false abort is better than a wrong answer. |
-| P114 | The search timeout no longer bounds the wait for available servers. | Cost of A10's fix. `spark.md` still says "up to 60 s". |
+| P114 | The search timeout no longer bounds the wait for available servers. | Cost of A10's fix. Spark's search [is bounded again](spark-promises-0.2.1.md). |
 | P35 | A server that starts without a leader takes writes after 1 s, or after 3 to 5 s if no peer has heard one. | Some wait [follows from L3's fix](bug-removed-server-takes-writes.md). |
 | P49 | After a failover, repair can start after 60 s for a server that its peers still reach, or if they run an earlier version. | [Restored](bug-majority-loss-starts-no-repair.md) for servers that have failed. |
-| P167 | A version that has served is left only with the coordinators' consent. | Cost of C2's fix. |
-| P97 | An added disk is lost if all of `data-dirs` is replaced. | Narrow conditions. |
+| P167 | A version that has served is left only with the coordinators' consent. | The old promise [contradicted another](upgrade-open-questions.md). |
+| P97 | An added disk is lost if all of `data-dirs` is replaced. | Since restored: such a start is refused. |
