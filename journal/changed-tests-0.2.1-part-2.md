@@ -50,7 +50,7 @@ The other modified test files only gained tests or helpers. No existing file of 
 | P130 | More deterministic jobs count as changed. | [Yes](bug-spark-false-changes.md) for sums that spilled. **No** for dict order, for which no reason is recorded, or for equal records with other bytes, for which no fix was tried. |
 | P118 | A join with an empty side reports errors that the built-in shuffle skips. | **No.** It is the [cost of a fix](bug-spark-adaptive-row-counts.md), whose alternatives were rejected. |
 | P125 | Before a stage's last attempt, all maps run again. | **No.** A search that fetches blocks was [rejected for its cost](bug-spark-corrupt-maps.md). |
-| P14, P15 | The disks' time comes on top of the 5 s. It was a "known miss", and the longest write rose from 5.5 to 9.7 s. | [Yes](bug-overload-tests.md) for large reads. **No** for writes. |
+| P14, P15 | The disks' time comes on top of the 5 s. It was a "known miss", and the longest write rose from 5.5 to 9.7 s. | [Yes](bug-overload-tests.md) for large reads. **No** for writes, so the guarantees call it a known miss again. |
 | P51 | A clean status does not cover blocks on a failed disk (`58440e0`). | **No.** A fix is named, and was not tried. |
 | P147, P148 | Usage can be too low after a repair, and more surplus copies can count after a change of leader. | **No.** Exact sizes were [rejected for their memory](bug-repair-quota.md). |
 | P30 | A write also gets the quota error beyond 2.7 million runs on a server. | [Some bound is needed](bug-metadata-heap.md); the server used to exit. |
