@@ -12,6 +12,11 @@ That costs a `resume` and loses nothing. The same holds if a leader of 0.2.1 rec
 The manual of 0.2.0 promised both that three crashes on trial return to the previous version, and that a rollback or `finalize` lasts. Both cannot hold: after `finalize`, the previous version may not read the disks.
 A supervisor cannot know of a `finalize` without asking, so the second promise wins. A version that never served still falls back without asking.
 
+## A `maintenance run` that fails without a leader keeps its lock
+
+It cannot tell the coordinators that it has ended. The next run waits for the lock's expiry, and names the command that ends the lock sooner.
+Taking the lock over unasked would be unsafe, because the first run may still be stopping servers.
+
 ## Contradictions in the manual
 
 | Statements | Decision |

@@ -279,7 +279,7 @@ public final class Supervisor {
   private void adoptTargetVersion() throws IOException {
     Optional<String> version = TargetVersionLookup.findTargetVersion(launcher);
     if (version.isPresent()) {
-      state.write(TARGET_VERSION, version.get());
+      versionSelector.adoptVersion(version.get());
     }
   }
 

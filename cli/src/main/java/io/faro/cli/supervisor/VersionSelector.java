@@ -67,6 +67,15 @@ final class VersionSelector {
     return trialVersion.orElse(stableVersion);
   }
 
+  /** Makes {@code version}, which the coordinators expect of a stopped node, the next one. */
+  void adoptVersion(String version) throws IOException {
+    state.write(TARGET_VERSION, version);
+    if (state.read(STABLE_VERSION).equals(Optional.of(version))) {
+      // The version on trial did not write that file, so it must not become the stable one.
+      endTrial();
+    }
+  }
+
   boolean isOnTrial() {
     return state.exists(TRIAL_VERSION);
   }

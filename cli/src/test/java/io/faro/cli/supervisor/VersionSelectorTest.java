@@ -91,6 +91,18 @@ class VersionSelectorTest {
     assertThat(selector.selectVersion()).isEqualTo("2");
   }
 
+  @Test
+  void rollbackThatReachesABootingHostDoesNotConfirmTheRejectedVersion() throws IOException {
+    orderVersion("2");
+    selector = createSelector("1");
+    selector.adoptVersion("1");
+    assertThat(selector.selectVersion()).isEqualTo("1");
+
+    failTrial();
+
+    assertThat(selector.selectVersion()).isEqualTo("1");
+  }
+
   private void failTrial() throws IOException {
     for (int count = 0; count < VersionSelector.MAX_TRIAL_FAILURES; count++) {
       selector.recordTrialFailure();

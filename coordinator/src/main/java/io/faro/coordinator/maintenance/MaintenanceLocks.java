@@ -130,10 +130,10 @@ public final class MaintenanceLocks {
     Optional<String> blockingReason = Optional.empty();
     if (lock != null) {
       checkExternalLockId(lock.getLockId());
+      checkAllServersNamed(request, lock);
       if (request.getForce()) {
         removeLock(lock);
       } else {
-        checkAllServersNamed(request, lock);
         putLock(lock.toBuilder().setReleasing(true).build());
         blockingReason = advanceRelease(lock);
       }

@@ -227,6 +227,20 @@ class MaintenanceLocksTest {
   }
 
   @Test
+  void forcedReleaseMustNameEveryServerOfItsLock() {
+    acquire("s1", "s21");
+    ReleaseLockRequest request =
+        ReleaseLockRequest.newBuilder().addServers("s1").setForce(true).build();
+
+    assertThatThrownBy(() -> cluster.call(leader -> leader.locks.releaseLock(request)))
+        .hasMessageContaining("also holds [s21]");
+    assertThat(cluster.getStatus().getLocksList()).hasSize(1);
+
+    cluster.call(leader -> leader.locks.releaseLock(request.toBuilder().addServers("s21").build()));
+    assertThat(cluster.getStatus().getLocksList()).isEmpty();
+  }
+
+  @Test
   void retriedRemovalLeavesTheSuccessorOfItsServer() {
     RemoveServerRequest removal =
         RemoveServerRequest.newBuilder()
