@@ -1,11 +1,21 @@
-# The status is clean while a block's last copy is on a failed disk (open)
+# The status was clean while a block's last copy was on a failed disk
 
 **Found by** a model, with seed 9510050 of the simulation as it was then. One server was erased while the only other copy was on a failed disk. No server had pending bytes, and the next fault erased that disk before its probe.
 
-**Cause.** A pass over a `replicated` group succeeds although its listing is incomplete. The hidden blocks are repaired when the disk returns. Keeping each such group pending would refuse the lock under which a dead disk is replaced.
+**Cause.** A pass over a `replicated` group succeeds although its listing is incomplete, because the other holder is expected to repair. Nothing recorded that the other holder had lost its copy too.
 
-**What failed.** The simulation's disk fault was first made to last until the disk was reported as working. A reviewer (a model) objected that this hid a broken promise, and it was reverted. So a rare seed can fail in this way.
+**Fix.** A group is marked when its other copy becomes uncertain: a loss on another server, a misplacement, an append that needs a check, or a start without a clean checkpoint. Only a pass with a complete listing removes the mark.
+Marked groups that are no longer pending are reported as `hidden_bytes`. The status adds them to the under-replicated bytes. Locks, upgrades and quotas do not read them, because no wait can copy those blocks.
+A missing disk has no known groups, so the same mark exists once for the server, and counts as one byte. Every group is checked again when such a disk returns or is given up.
 
-**Not tried,** for lack of time: a count of hidden bytes that the status shows and the admission of a lock ignores.
+**What failed, or was rejected.**
 
-**Test.** `HiddenLastCopyTest`, which is expected to fail.
+- The simulation's disk fault was first made to last until the disk was reported as working. A reviewer (a model) objected that this hid a broken promise, and it was reverted.
+- Keeping the groups pending would refuse the lock under which the dead disk is replaced.
+- Counting every hidden block would never show the end of the repair after a single disk failure, which is the usual case.
+- Checking marked groups periodically would read a bad sector again and again, and each failure starts a check on the whole fleet.
+
+**Tests.** `HiddenLastCopyTest`, with and without a restart of the server. It also replaces the disk under a lock, decommissions the server and upgrades the fleet while the disk stays dead.
+
+**Cost.** The count is an upper bound: the server cannot see that its peers had restored the blocks before the second loss. After a start with a missing disk, or a second loss, the status therefore
+shows under-replicated bytes until the disk is given up, and `FaroRepairStalled` fires after 30 minutes. One heartbeat field is new.

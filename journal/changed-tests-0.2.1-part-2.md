@@ -12,7 +12,7 @@ Ids such as P28 are those of the testers' list of promises.
 | `overload --stopped-domains 3` | as strict for what is promised | The old run was wrong: P3 allows this loss. Only a loss error after a power cut of several domains is excused, and only with evidence from the wire. That evidence is for each attempt, not each block, and the other reads of an excused job get no verdict. I ran seed 610936 on `6d11194`: exit code 0, 5 explained losses, redirects of at most 1.8 s. |
 | `idle-upgrade` | was weaker; as strict for what is promised since `21434fe` | The 5 s for large reads was [wrong](bug-overload-tests.md). But `--finish-time` also removed the burst, which checks P22 and P23, and which `faults` does not have on throttled disks. The unchanged run is back, and excuses only stages that read over 1 MiB. **It has passed once, on idle cores and a tmpfs; two runs on shared hardware still fail.** I ran only the variant with `--finish-time`, on `6d11194` and a shared disk: no violation in 1,689 jobs. |
 | `DelayCheck`, `FailureCheck`, `Impact` | as strict | The two new impacts change nothing in a history without them. |
-| Simulation, `hideBlocks` | **weaker in `9515d9f`;** restored by `58440e0` | The fault was lengthened after seed 9510050 failed. The test was right: the status was clean while a block's last copy was on a failed disk, against P51. I reproduced the failure on `877ab12`. The seed now draws other faults, so it proves nothing. The bug is open, with the expected failure `HiddenLastCopyTest`. |
+| Simulation, `hideBlocks` | **weaker in `9515d9f`;** restored by `58440e0` | The fault was lengthened after seed 9510050 failed. The test was right: the status was clean while a block's last copy was on a failed disk, against P51. I reproduced the failure on `877ab12`. The seed now draws other faults, so it proves nothing. The bug is now [fixed](bug-status-ignores-failed-disk.md). |
 | Simulation, removals and replacements | stricter | Three fault kinds no longer allow a loss, except to a `disk` read while a replaced server is paused or off. |
 | `SimulationTest`, seeds 1 to 120 | as strict | There are 43 fault kinds instead of 42, so each seed draws other faults. With only the 42 kinds, the 120 seeds pass on `6d11194`. |
 | `EmbeddedResultIT`, reruns after an error | **weaker** | Three tests required that a new query on the same shuffle is right. They now create the shuffle again, and one requires that a plain `count` fails. The old assertions were valid (P129). Two expected failures now show the regression. |
@@ -51,7 +51,6 @@ The other modified test files only gained tests or helpers. No existing file of 
 | P118 | A join with an empty side reports errors that the built-in shuffle skips. | **No.** It is the [cost of a fix](bug-spark-adaptive-row-counts.md), whose alternatives were rejected. |
 | P125 | Before a stage's last attempt, all maps run again. | **No.** A search that fetches blocks was [rejected for its cost](bug-spark-corrupt-maps.md). |
 | P14, P15 | The disks' time comes on top of the 5 s. It was a "known miss", and the longest write rose from 5.5 to 9.7 s. | [Yes](bug-overload-tests.md) for large reads. **No** for writes, so the guarantees call it a known miss again. |
-| P51 | A clean status does not cover blocks on a failed disk (`58440e0`). | **No.** A fix is named, and was not tried. |
 | P147, P148 | Usage can be too low after a repair, and more surplus copies can count after a change of leader. | **No.** Exact sizes were [rejected for their memory](bug-repair-quota.md). |
 | P30 | A write also gets the quota error beyond 2.7 million runs on a server. | [Some bound is needed](bug-metadata-heap.md); the server used to exit. |
 | P80 | One delayed read holds back every wave until it ends. | [Yes](bug-wait-report.md), without a second copy of `disk` shuffles |

@@ -149,6 +149,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
+            .setHiddenBytes(progress.hiddenBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setFailure(drain.getFailure())
             .setResumeCount(state.stopToken.getResumeCount())
@@ -230,6 +231,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   void tick() {
     state.cacheHandoff.tick();
     membership.tick();
+    state.repair.checkDisks();
     StorageStatistics statistics = state.store.getStatistics();
     fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);
     // Without a current figure the fleet counts as full, which splits nothing.

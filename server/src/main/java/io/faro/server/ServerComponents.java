@@ -209,7 +209,7 @@ final class ServerComponents {
         handlers.pushes.getWaitingCreditCount(),
         handlers.reads.getWaitingReadCount(),
         handlers.reads.getReservedBytes(),
-        getRepairProgress().pendingBytes(),
+        getRepairProgress().getUnderReplicatedBytes(),
         store.getStatistics(),
         store.listDisks(),
         handlers.service.getRequestCounts(),

@@ -78,6 +78,9 @@ public interface BlockStore extends AutoCloseable {
    */
   boolean mayHideBlocks();
 
+  /** Returns whether a missing or unscanned disk may have blocks that {@link #listGroups} omits. */
+  boolean mayHaveUnlistedBlocks();
+
   /** Reserves buffer and disk space for {@code byteCount} bytes of blocks, if both are free. */
   boolean tryReserve(long byteCount);
 

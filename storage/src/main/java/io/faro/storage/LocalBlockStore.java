@@ -170,6 +170,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public boolean mayHaveUnlistedBlocks() {
+    return lock.call(disks::mayHaveUnknownRuns);
+  }
+
+  @Override
   public boolean tryReserve(long byteCount) {
     Limits.checkRange("byteCount", byteCount, 0, Long.MAX_VALUE);
     return lock.call(

@@ -95,7 +95,7 @@ public final class ServerAdministration {
         .setRepairCheckPending(checkPending)
         .setUnderReplicatedBytes(
             Math.max(
-                heartbeat.getUnderReplicatedBytes(),
+                heartbeat.getUnderReplicatedBytes() + heartbeat.getHiddenBytes(),
                 checkPending ? computeStoredBytes(heartbeat.getLoad()) : 0))
         .setFailure(heartbeat.getFailure())
         .setHeartbeatAgeMillis(membership.getSilenceMillis(server))

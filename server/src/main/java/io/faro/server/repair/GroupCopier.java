@@ -69,11 +69,17 @@ final class GroupCopier {
     this.hashes = hashes;
   }
 
-  /** Completes when every block that the store had at the start meets the goal. */
-  CompletableFuture<Void> run() {
+  /**
+   * Completes when every readable block that the store had at the start meets the goal. The result
+   * is false if an unavailable disk may have hidden others.
+   */
+  CompletableFuture<Boolean> run() {
     return goal.copyCount() == 0
-        ? CompletableFuture.completedFuture(null)
-        : copyFrom(0).thenCompose(ignored -> copyUnsafeBlocks()).thenRun(this::finishPass);
+        ? CompletableFuture.completedFuture(true)
+        : copyFrom(0)
+            .thenCompose(ignored -> copyUnsafeBlocks())
+            .thenRun(this::finishPass)
+            .thenApply(ignored -> !listingIncomplete);
   }
 
   /**

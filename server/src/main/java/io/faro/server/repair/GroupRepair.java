@@ -39,8 +39,8 @@ final class GroupRepair {
     this.watched = RepairPolicy.listWatched(order);
   }
 
-  /** Completes when every block that the store had at the start has its copies. */
-  CompletableFuture<Void> run() {
+  /** Completes as {@link GroupCopier#run} does, when the readable blocks have their copies. */
+  CompletableFuture<Boolean> run() {
     Goal goal = RepairPolicy.computeGoal(watched, self, durability, leaving);
     Goal widestGoal = RepairPolicy.computeWidestGoal(watched, self, durability, leaving);
     return copyGroup(goal)
@@ -53,22 +53,22 @@ final class GroupRepair {
         .exceptionallyComposeAsync(
             failure ->
                 addInterimCopy(widestGoal)
-                    .exceptionally(interimFailure -> null)
+                    .exceptionally(interimFailure -> false)
                     .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
             context.loop());
   }
 
   /** The other goals accept any watched candidate for a first copy. */
-  private CompletableFuture<Void> addInterimCopy(Goal missedGoal) {
+  private CompletableFuture<Boolean> addInterimCopy(Goal missedGoal) {
     Goal goal = RepairPolicy.computeInterimGoal(order, self);
     return missedGoal.copyCount() != 1
             || missedGoal.sync()
             || missedGoal.peers().containsAll(goal.peers())
-        ? CompletableFuture.completedFuture(null)
+        ? CompletableFuture.completedFuture(false)
         : copyGroup(goal);
   }
 
-  private CompletableFuture<Void> copyGroup(Goal goal) {
+  private CompletableFuture<Boolean> copyGroup(Goal goal) {
     // The loss of a process that is no member, or unregistered, starts no repair, so the receivers
     // must check.
     int topologyHash =

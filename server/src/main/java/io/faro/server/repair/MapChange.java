@@ -16,7 +16,9 @@ final class MapChange {
     NONE,
     /** No block was lost, but a copy may be on a server where it no longer counts. */
     MISPLACEMENT,
-    /** A copy may be lost. */
+    /** Only the holder's own copy may be lost, which the other holder restores. */
+    OWN_LOSS,
+    /** A copy may be lost, and the holder's may be the last that counts. */
     LOSS
   }
 
@@ -56,6 +58,11 @@ final class MapChange {
     return !liveSetChanged && idsWithDataLoss.isEmpty() && relocatedIds.isEmpty();
   }
 
+  /** Returns whether a server other than {@code holderId} may have lost blocks. */
+  boolean hasLossElsewhere(int holderId) {
+    return idsWithDataLoss.stream().anyMatch(serverId -> serverId != holderId);
+  }
+
   /** Returns the effect on the copies of a group that the server {@code holderId} stores. */
   Effect computeEffect(StoredGroup group, int holderId) {
     if (isEmpty()) {
@@ -64,14 +71,17 @@ final class MapChange {
     // A removed server is only in the previous list, and a new one only in the current list.
     List<Member> previous = listWatched(group, previousMap);
     List<Member> current = listWatched(group, currentMap);
-    if (idsWithDataLoss.contains(holderId)
-        || streamServerIds(previous, current).anyMatch(idsWithDataLoss::contains)) {
+    if (streamServerIds(previous, current)
+        .anyMatch(serverId -> serverId != holderId && idsWithDataLoss.contains(serverId))) {
       return Effect.LOSS;
     }
     boolean misplaced =
         hasMovedServer(previous, current)
             || (RepairPolicy.selectSeparation(previous) == Separation.DOMAIN
                 && RepairPolicy.selectSeparation(current) == Separation.RACK_AND_DOMAIN);
+    if (idsWithDataLoss.contains(holderId)) {
+      return misplaced ? Effect.LOSS : Effect.OWN_LOSS;
+    }
     return misplaced ? Effect.MISPLACEMENT : Effect.NONE;
   }
 

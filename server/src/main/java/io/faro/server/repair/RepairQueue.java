@@ -30,6 +30,9 @@ final class RepairQueue {
     /** Whether it is pending for an event or a failed pass, and not only for recent appends. */
     boolean backlogged;
 
+    /** Whether a block may have no other copy. Only a pass that lists every block rules that out. */
+    boolean mayHaveLastCopy;
+
     /** How often an event made the group's replication uncertain. */
     long invalidationCount;
 
@@ -52,7 +55,12 @@ final class RepairQueue {
   private boolean leaving;
   private long pendingBytes;
   private long backlogBytes;
+  private long hiddenBytes;
   private long lastEntryId;
+  private boolean hasUnlistedBlocks;
+
+  /** As {@link Entry#mayHaveLastCopy}, for the blocks that no stored group includes. */
+  private boolean mayHaveUnlistedLastCopy;
 
   /**
    * Creates a queue.
@@ -71,11 +79,14 @@ final class RepairQueue {
   List<StoredGroup> update(
       List<StoredGroup> groups, ClusterMap map, int serverId, boolean nowLeaving) {
     MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
+    mayHaveUnlistedLastCopy |=
+        hasUnlistedBlocks && (change == null || change.hasLossElsewhere(serverId));
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
     pendingBytes = 0;
     backlogBytes = 0;
+    hiddenBytes = 0;
     for (StoredGroup group : groups) {
       Key key = toKey(group);
       Entry known = previousEntries.get(key);
@@ -91,7 +102,7 @@ final class RepairQueue {
       if (replicated || nowLeaving) {
         effect = change == null ? Effect.LOSS : change.computeEffect(group, serverId);
       }
-      if (effect == Effect.LOSS) {
+      if (effect == Effect.LOSS || effect == Effect.OWN_LOSS) {
         affectedGroups.add(group);
       }
       if (effect != Effect.NONE || (nowLeaving && !leaving)) {
@@ -99,7 +110,10 @@ final class RepairQueue {
         entry.backlogged = true;
         entry.pending = true;
       }
-      entry.pending |= hasUncopiedAppends(entry, nowLeaving);
+      boolean uncopied = hasUncopiedAppends(entry, nowLeaving);
+      entry.pending |= uncopied;
+      entry.mayHaveLastCopy |= uncopied || effect == Effect.LOSS || effect == Effect.MISPLACEMENT;
+      hiddenBytes += computeHiddenBytes(entry);
       pendingBytes += entry.pending ? group.storedBytes() : 0;
       backlogBytes += entry.backlogged ? group.storedBytes() : 0;
       if (entry.pending && !entry.busy) {
@@ -117,12 +131,31 @@ final class RepairQueue {
     accountedMap = null;
   }
 
+  /** Sets whether the store may have blocks that the groups of the next update omit. */
+  void setHasUnlistedBlocks(boolean value) {
+    if (hasUnlistedBlocks == value) {
+      return;
+    }
+    hasUnlistedBlocks = value;
+    mayHaveUnlistedLastCopy =
+        value && entries.values().stream().anyMatch(entry -> entry.mayHaveLastCopy);
+    if (!value) {
+      // No listing was complete meanwhile, and giving up a missing disk raises no repair epoch.
+      forgetAccountedMap();
+    }
+  }
+
+  boolean hasUnlistedBlocks() {
+    return hasUnlistedBlocks;
+  }
+
   /** Marks a group in which an append before the last update may lack a watched second copy. */
   void markMisplaced(Key key) {
     Entry entry = entries.get(key);
     if (entry != null) {
       entry.misplacedVersion = entry.group.version();
       markPending(entry);
+      entry.mayHaveLastCopy = true;
     }
   }
 
@@ -137,8 +170,12 @@ final class RepairQueue {
     return new Pass(entry.group, entry.invalidationCount, entry.id);
   }
 
-  /** Records that {@code pass} met its goal. */
-  void finishPass(Pass pass) {
+  /**
+   * Records that {@code pass} met its goal for the blocks that it listed.
+   *
+   * @param listingComplete false if an unavailable disk may have hidden others
+   */
+  void finishPass(Pass pass, boolean listingComplete) {
     Entry entry = findEntry(pass);
     if (entry != null && entry.busy && entry.invalidationCount == pass.invalidationCount) {
       entry.copiedVersion = pass.group.version();
@@ -146,6 +183,8 @@ final class RepairQueue {
       if (entry.group.version() == entry.copiedVersion || !hasUncopiedAppends(entry, leaving)) {
         entry.pending = false;
         pendingBytes -= entry.group.storedBytes();
+        entry.mayHaveLastCopy &= !listingComplete;
+        hiddenBytes += computeHiddenBytes(entry);
       }
     }
     releasePass(pass);
@@ -180,6 +219,18 @@ final class RepairQueue {
     return backlogBytes;
   }
 
+  /**
+   * Returns the bytes of the groups that are not pending, and whose last copy of a block may be on
+   * an unavailable disk. Unlisted blocks have no known size, and count as one byte.
+   */
+  long getHiddenBytes() {
+    return Math.max(hiddenBytes, mayHaveUnlistedLastCopy ? 1 : 0);
+  }
+
+  private static long computeHiddenBytes(Entry entry) {
+    return entry.mayHaveLastCopy && !entry.pending ? entry.group.storedBytes() : 0;
+  }
+
   private @Nullable Entry findEntry(Pass pass) {
     Entry entry = entries.get(toKey(pass.group));
     return entry != null && entry.id == pass.entryId ? entry : null;
@@ -194,6 +245,7 @@ final class RepairQueue {
 
   private void markPending(Entry entry) {
     if (!entry.pending) {
+      hiddenBytes -= computeHiddenBytes(entry);
       entry.pending = true;
       pendingBytes += entry.group.storedBytes();
       runnableEntries.put(toKey(entry.group), entry);

@@ -55,12 +55,18 @@ public final class RepairService implements AutoCloseable {
    *
    * @param clusterMap the map that {@code pendingBytes} accounts for; empty if there is none yet
    * @param backlogBytes the part of {@code pendingBytes} that is not only due to recent appends
+   * @param hiddenBytes further bytes that may lack a copy, and that an unavailable disk hides
    * @param leaving whether {@code pendingBytes} assumes that this server's copies disappear
    */
   public record Progress(
-      ClusterMap clusterMap, long pendingBytes, long backlogBytes, boolean leaving) {
+      ClusterMap clusterMap, long pendingBytes, long backlogBytes, long hiddenBytes, boolean leaving) {
     public Progress addRecentBytes(long byteCount) {
-      return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, leaving);
+      return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving);
+    }
+
+    /** Returns an upper bound of the bytes that lack a copy. */
+    public long getUnderReplicatedBytes() {
+      return pendingBytes + hiddenBytes;
     }
   }
 
@@ -117,7 +123,7 @@ public final class RepairService implements AutoCloseable {
     this.queue = new RepairQueue(accountedMap);
     this.onSettled = onSettled;
     this.progress =
-        new Progress(accountedMap == null ? ClusterMap.EMPTY : accountedMap, 0, 0, false);
+        new Progress(accountedMap == null ? ClusterMap.EMPTY : accountedMap, 0, 0, 0, false);
     CopyThrottle throttle =
         new CopyThrottle(
             platform, loop, () -> computeRate(settings.maxBytesPerSecond()), copiedBytesCounter);
@@ -149,6 +155,16 @@ public final class RepairService implements AutoCloseable {
           scanGroups();
         },
         loop);
+  }
+
+  /** Notices that a disk has become missing, or has been given up. Call it periodically. */
+  public void checkDisks() {
+    loop.execute(
+        () -> {
+          if (store.mayHaveUnlistedBlocks() != queue.hasUnlistedBlocks()) {
+            scheduleScan();
+          }
+        });
   }
 
   /** Records that a leader knows this process. */
@@ -277,6 +293,7 @@ public final class RepairService implements AutoCloseable {
     // The reverse of an append's order, so that the scan covers all bytes that it subtracts.
     long scannedBytes = unscannedBytes.get();
     List<RepairQueue.Key> misplacedKeys = takeMisplacedGroups();
+    queue.setHasUnlistedBlocks(store.mayHaveUnlistedBlocks());
     // The remaining copy is safe from a second crash as soon as it is on disk.
     queue.update(store.listGroups(), clusterMap, self.serverId(), leaving).stream()
         .map(StoredGroup::getShuffle)
@@ -328,15 +345,15 @@ public final class RepairService implements AutoCloseable {
       runningPassCount++;
       new GroupRepair(context, pass.group(), clusterMap, self, leaving, registered)
           .run()
-          .whenCompleteAsync((ignored, failure) -> finishPass(pass, failure), loop);
+          .whenCompleteAsync((listingComplete, failure) -> finishPass(pass, Boolean.TRUE.equals(listingComplete), failure), loop);
     }
   }
 
-  private void finishPass(Pass pass, @Nullable Throwable failure) {
+  private void finishPass(Pass pass, boolean listingComplete, @Nullable Throwable failure) {
     runningPassCount--;
     if (failure == null) {
       store.clearSingleCopy(pass.group());
-      queue.finishPass(pass);
+      queue.finishPass(pass, listingComplete);
     } else {
       failedPasses.add(pass);
       scheduleScan();
@@ -360,6 +377,7 @@ public final class RepairService implements AutoCloseable {
             clusterMap,
             Math.max(uncheckedBytes, queue.getPendingBytes()),
             Math.max(uncheckedBytes, queue.getBacklogBytes()),
+            queue.getHiddenBytes(),
             leaving);
     boolean backlogFlipped = (previous.backlogBytes == 0) != (progress.backlogBytes == 0);
     if (backlogFlipped) {

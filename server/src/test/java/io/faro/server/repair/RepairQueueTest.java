@@ -57,12 +57,12 @@ class RepairQueueTest {
     Pass firstPass = queue.startPass();
     queue.update(List.of(newGroup(2)), MAP, 1, false);
     queue.markMisplaced(key);
-    queue.finishPass(firstPass);
+    queue.finishPass(firstPass, /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isPositive();
 
     Pass secondPass = queue.startPass();
     queue.update(List.of(newGroup(3)), MAP, 1, false);
-    queue.finishPass(secondPass);
+    queue.finishPass(secondPass, /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isZero();
   }
 
@@ -78,7 +78,7 @@ class RepairQueueTest {
     queue.releasePass(failedPass);
     Pass pass = queue.startPass();
     queue.update(List.of(newGroup(2)), MAP, unwatchedId, false);
-    queue.finishPass(pass);
+    queue.finishPass(pass, /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isPositive();
     assertThat(queue.getBacklogBytes()).isZero();
 
@@ -123,9 +123,9 @@ class RepairQueueTest {
     queue.update(List.of(GROUP), newMap(2, 3), 1, false);
     assertThat(queue.startPass()).isNull();
 
-    queue.finishPass(firstPass);
+    queue.finishPass(firstPass, /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isEqualTo(GROUP.storedBytes());
-    queue.finishPass(queue.startPass());
+    queue.finishPass(queue.startPass(), /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isZero();
   }
 
@@ -137,11 +137,11 @@ class RepairQueueTest {
     queue.update(List.of(newGroup(2)), newMap(2, 3), 1, false);
     Pass pass = queue.startPass();
 
-    queue.finishPass(deletedPass);
+    queue.finishPass(deletedPass, /* listingComplete= */ true);
 
     assertThat(queue.getPendingBytes()).isPositive();
     assertThat(queue.startPass()).isNull();
-    queue.finishPass(pass);
+    queue.finishPass(pass, /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isZero();
   }
 
@@ -151,7 +151,7 @@ class RepairQueueTest {
     Pass firstPass = queue.startPass();
     queue.update(List.of(newGroup(2)), MAP, 1, true);
 
-    queue.finishPass(firstPass);
+    queue.finishPass(firstPass, /* listingComplete= */ true);
 
     assertThat(queue.startPass().group().version()).isEqualTo(2);
   }

@@ -67,6 +67,7 @@ final class SimulatedCluster {
   private final String hostPrefix;
   private final CoordinatorClient adminClient;
   private final RpcClient serverClient;
+  private final RpcClient adminRpcClient;
 
   SimulatedCluster(Scheduler scheduler, Topology topology) {
     this(
@@ -96,9 +97,11 @@ final class SimulatedCluster {
     Network operatorHost = network.attach(operator);
     this.serverClient =
         new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
+    this.adminRpcClient =
+        new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.ADMIN)));
     this.adminClient =
         new CoordinatorClient(
-            new RpcClient(operator, operatorHost, () -> keyRing.issue(Principal.of(Role.ADMIN))),
+            adminRpcClient,
             operator.newEventLoop("admin"),
             coordinators.getAddresses(),
             Notification.Listener.NONE);
@@ -268,6 +271,18 @@ final class SimulatedCluster {
   /** Runs an administrative command. */
   <Q extends MessageLite, R extends MessageLite> R call(Method<Q, R> method, Q request) {
     return await(method.name(), adminClient.call(method, request, WAIT_LIMIT));
+  }
+
+  /** Runs an administrative command on {@code server}. */
+  <Q extends MessageLite, R extends MessageLite> R callServer(
+      SimulatedServer server, Method<Q, R> method, Q request) {
+    RpcConnection connection =
+        await(
+            "a connection",
+            adminRpcClient.connect(server.getAddress(), Notification.Listener.NONE));
+    R response = await(method.name(), connection.call(method, request, WAIT_LIMIT));
+    connection.close();
+    return response;
   }
 
   <T> T await(String description, CompletableFuture<T> future) {

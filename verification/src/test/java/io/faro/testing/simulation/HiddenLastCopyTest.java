@@ -4,37 +4,184 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.ShuffleKey;
 import io.faro.testing.support.SimulatedDisks.Condition;
+import io.faro.transport.AdminMethods;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.DecommissionServerRequest;
+import io.faro.transport.proto.DiskRequest;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ResumeUpgradeRequest;
+import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.StartUpgradeRequest;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
+/** The status while a failed disk has a block whose other copy is lost. */
 class HiddenLastCopyTest extends SimulationTestBase {
-  @Test
-  @ExpectedToFail(
-      value = "a pass ignores the replicated blocks that a failed disk hides",
-      withExceptions = AssertionError.class)
-  void statusShowsUnfinishedRepairWhileTheLastCopyIsOnAFailedDisk() {
-    SimulatedCluster cluster = startCluster(Topology.withoutRacks(3));
+  /** When the server restarts with its failed disk, whose groups the new process does not know. */
+  enum Restart {
+    NEVER,
+    BEFORE_LOSS,
+    AFTER_LOSS
+  }
+
+  private SimulatedCluster cluster;
+  private ShuffleKey shuffle;
+  private SimulatedServer survivor;
+  private SimulatedServer otherHolder;
+  private Path failedDirectory;
+
+  /** Leaves one block on the disk of {@link #survivor}, which has a second disk, and uncached. */
+  @BeforeEach
+  void writeBlock() {
+    cluster = startCluster(Topology.withoutRacks(3));
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
-    ShuffleKey shuffle =
-        driver.writeShuffle(driver.registerApplication(cluster), 0, "text").handle().getKey();
-    List<SimulatedServer> holders =
-        cluster.getServers().stream()
-            .filter(server -> cluster.listBlocks(server, shuffle, 1).get(0).size() > 0)
-            .toList();
-    SimulatedServer survivor = holders.get(0);
+    shuffle = driver.writeShuffle(driver.registerApplication(cluster), 0, "text").handle().getKey();
+    List<SimulatedServer> holders = listHolders();
+    survivor = holders.get(0);
+    otherHolder = holders.get(1);
     survivor.runAfterNextExit(survivor.getDisks().getSharedMemory()::clear);
     cluster.stopServer(survivor);
     cluster.waitUntilHealthy();
+    failedDirectory =
+        cluster.getStatus(survivor).getLoad().getDisksList().stream()
+            .filter(disk -> disk.getStoredBytes() > 0)
+            .map(disk -> Path.of(disk.getPath()))
+            .findAny()
+            .orElseThrow();
+    addDisk(Path.of("/spare"));
+  }
 
-    survivor
-        .getDirectories()
-        .forEach(directory -> survivor.getDisks().setCondition(directory, Condition.ALL_FAILS));
-    holders.get(1).erase(Duration.ofSeconds(1));
+  @ParameterizedTest
+  @EnumSource
+  void statusShowsUnfinishedRepairWhileTheLastCopyIsOnAFailedDisk(Restart restart) {
+    hideLastCopy(restart);
+
+    ServerStatus status = cluster.getStatus(survivor);
+    assertThat(status.getRepairCheckPending()).isFalse();
+    assertThat(status.getUnderReplicatedBytes()).isPositive();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairFinishesWhenTheDiskReturns(Restart restart) {
+    hideLastCopy(restart);
+
+    survivor.getDisks().setCondition(failedDirectory, Condition.HEALTHY);
+    if (restart != Restart.NEVER) {
+      addDisk(failedDirectory);
+    }
+    cluster.waitUntilHealthy();
+
+    assertThat(listHolders()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void repairFinishesWhenTheDiskIsReplacedUnderALock(Restart restart) {
+    hideLastCopy(restart);
+
+    cluster.acquireLock(survivor);
+    cluster.releaseLock(survivor);
+    discardDisk();
+    addDisk(Path.of("/replacement"));
+    cluster.waitUntilHealthy();
+
+    assertThat(listHolders()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void decommissionFinishesWhenTheDiskIsGivenUp(Restart restart) {
+    hideLastCopy(restart);
+    discardDisk();
+    cluster.scheduler.runFor(Duration.ofSeconds(2));
+
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(survivor.getName()).build();
+    cluster.pollUntilClear(
+        () ->
+            cluster.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned()
+                ? ""
+                : "it still copies");
+
+    assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void upgradeFinishesAndKeepsTheCount(Restart restart) {
+    hideLastCopy(restart);
+
+    cluster.call(
+        AdminMethods.START_UPGRADE,
+        StartUpgradeRequest.newBuilder().setRequestId("2").setTargetVersion("2").build());
+    cluster.pollUntilClear(this::advanceUpgrade);
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
-    assertThat(cluster.listServerStatuses())
-        .anyMatch(status -> status.getUnderReplicatedBytes() > 0 || status.getRepairCheckPending());
+    assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isPositive();
+  }
+
+  @Test
+  void repairOfAFailedDiskAloneFinishesWithoutIt() {
+    survivor.getDisks().setCondition(failedDirectory, Condition.ALL_FAILS);
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    assertThat(cluster.getStatus(survivor).getRepairEpoch()).isPositive();
+    assertThat(cluster.findHealthProblem(cluster.listServerStatuses())).isEmpty();
+    assertThat(listHolders()).hasSize(2);
+  }
+
+  private void hideLastCopy(Restart restart) {
+    survivor.getDisks().setCondition(failedDirectory, Condition.ALL_FAILS);
+    otherHolder.getProcess().pause();
+    if (restart == Restart.BEFORE_LOSS) {
+      restartSurvivor();
+    }
+    otherHolder.erase(Duration.ofSeconds(1));
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    if (restart == Restart.AFTER_LOSS) {
+      restartSurvivor();
+      cluster.scheduler.runFor(Duration.ofSeconds(30));
+    }
+  }
+
+  /** Returns why the upgrade is not complete. The first start without the disk pauses it. */
+  private String advanceUpgrade() {
+    UpgradeStatus status = cluster.call(AdminMethods.GET_UPGRADE, Empty.getDefaultInstance());
+    if (status.getState() == UpgradeState.UPGRADE_STATE_PAUSED) {
+      assertThat(status.getPauseReason()).contains("without the complete checkpoint");
+      cluster.call(AdminMethods.RESUME_UPGRADE, ResumeUpgradeRequest.getDefaultInstance());
+    }
+    return status.getState() == UpgradeState.UPGRADE_STATE_COMPLETED ? "" : status.toString();
+  }
+
+  private void restartSurvivor() {
+    cluster.stopServer(survivor);
+    cluster.waitUntil("the restart", survivor::isRunning);
+  }
+
+  private void addDisk(Path directory) {
+    cluster.callServer(
+        survivor, Methods.ADD_DISK, DiskRequest.newBuilder().setPath(directory.toString()).build());
+  }
+
+  private void discardDisk() {
+    cluster.callServer(
+        survivor,
+        Methods.DRAIN_DISK,
+        DiskRequest.newBuilder().setPath(failedDirectory.toString()).setForce(true).build());
+  }
+
+  private List<SimulatedServer> listHolders() {
+    return cluster.getServers().stream()
+        .filter(server -> cluster.listBlocks(server, shuffle, 1).get(0).size() > 0)
+        .toList();
   }
 }
