@@ -19,6 +19,14 @@ added one (`SavedMembersTest`). Without it, a process at the address of a replac
 A third tester found that a disk swapped at its path still got no file, and that the address rule refused a successor of 0.2.0 that moved to the old host's address. The checkpoint of the last planned stop now outweighs
 the address (`ServerRemovalTest.successorWithoutASavedMap...`). After a crash, such a successor has to start once at its previous address.
 
+**At a new address,** a process of 0.2.1 without the file is refused if the id has been replaced and the current disks have the file, which their heartbeats report.
+The successor's version alone is no evidence, because it can crash before its first save (`SuccessionWithoutMapTest`, and a variant of `replacedHostWithoutAWritableMap...`, which failed before).
+
+**No rule decides the rest.** After a crash, a process of 0.2.0 sends its name, ids, address and options, a random incarnation, and no stop token. None of these depends on which of the two hosts it runs on.
+Any successor may be rolled back to 0.2.0, so for each such request of the replaced host there is a history in which the rightful one sends the same, and the leader must give both one answer.
+A process of 0.2.1 on disks without the file could add its disk ids, but a successor of 0.2.0 never told the leader its own, and one that has stored no block leaves nothing else to compare.
+The leader takes the likelier history: it refuses the former address, and accepts a new one, which every restarted Kubernetes pod has. `SuccessionWithoutMapTest` has both requests twice, once as an expected failure.
+
 **Under a leader before 0.2.1,** only that leader's code could help. It gives the name to any process while it has no live heartbeat. The old host could read the map first, and would find its id at an unknown address
 with a higher epoch. A rightful server sees the same if it ran an earlier version, or crashed, at another address in between, and must not lock itself out
 (`EarlierLeaderTest.replacedHostDoesNotTakeItsNameBack`, expected to fail). By the code, a displaced server of 0.2.1 learns of it from its peers and copies its blocks to the members.
@@ -26,4 +34,4 @@ with a higher epoch. A rightful server sees the same if it ran an earlier versio
 **Tests.** `ServerIdentityTest.replacedHostDoesNotTakeItsNameBack` and `duplicateNameWinsNeitherAFailoverNorAPlannedRestart` failed before. `earlierDisksReturnAtTheSameAddress` guards the exception.
 `MembershipTest.repairEpochRisesAfterCrashLostBlocksAndEmptyDisks` took the name of a server that was not dead; it now waits for the death.
 
-**Cost.** A replacement at a new address waits for `dead-timeout`, for `restart-timeout` after a planned stop, or for `server remove --force`. Disks without the file are not recognized at a new address, or after 48 later removals and replacements.
+**Cost.** A replacement at a new address waits for `dead-timeout`, for `restart-timeout` after a planned stop, or for `server remove --force`. The first save of the file costs one log entry. The address rule forgets a host after 48 later removals and replacements.

@@ -94,6 +94,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
         .setRecoveredIncarnation(state.store.getRecoveryResult().recoveredIncarnation())
         .setMaxDiskFormat(BlockStore.DISK_FORMAT)
         .setConfirmedMapVersion(state.confirmedMap.get().getVersion())
+        .setMapSaved(state.confirmedMap.isSaved())
         .setConfirmedIncarnation(state.confirmedMap.isOfThisIncarnation())
         .setResumeCount(state.stopToken.getResumeCount())
         .build();
@@ -151,6 +152,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
             .setHiddenBytes(progress.hiddenBytes())
             .setLoad(state.computeStatus(true).toLoad())
+            .setMapSaved(state.confirmedMap.isSaved())
             .setFailure(drain.getFailure())
             .setResumeCount(state.stopToken.getResumeCount())
             .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)

@@ -98,7 +98,8 @@ final class DrainActions implements DrainController.Actions {
 
   private CompletableFuture<Void> saveLastRepairedMap() {
     RepairService.Progress progress = state.repair.getProgress();
-    ClusterMap map = progress.getUnderReplicatedBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap();
+    ClusterMap map =
+        progress.getUnderReplicatedBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap();
     return limitWait(mapFile.save(state.stopToken.get(), map), MAP_SAVE_TIMEOUT);
   }
 

@@ -157,8 +157,10 @@ public final class Membership {
     boolean disksChanged =
         request.getMountPointsCount() > 0
             && !request.getMountPointsList().equals(server.getRegistration().getMountPointsList());
+    boolean mapSavedChanged = request.getMapSaved() != server.getRegistration().getMapSaved();
     if (!server.getDead()
         && server.getDrained() == drained
+        && !mapSavedChanged
         && !lostBlocks
         && !resumed
         && !disksChanged) {
@@ -167,6 +169,9 @@ public final class Membership {
     ServerRecord.Builder updated = server.toBuilder().setDead(false).setDrained(drained);
     if (resumed) {
       updated.getRegistrationBuilder().setResumeCount(request.getResumeCount());
+    }
+    if (mapSavedChanged) {
+      updated.getRegistrationBuilder().setMapSaved(request.getMapSaved());
     }
     if (disksChanged) {
       updated

@@ -66,8 +66,9 @@ final class SuccessionCheck {
 
   /**
    * Returns whether other data directories have taken the id of those of {@code request}. If they
-   * have no saved map, as after a version before 0.2.1, their address tells, unless they are from
-   * the last planned stop.
+   * have no saved map, as after a version before 0.2.1, they are the current ones if they are from
+   * the last planned stop or at the current address. Otherwise they are not if the current ones
+   * have a map, or if they are at the address of a replaced server.
    */
   static boolean hasReplacedDirectories(
       ServerRecord server, RegisterServerRequest request, List<FormerMemberEntry> formerMembers) {
@@ -77,11 +78,20 @@ final class SuccessionCheck {
     String address = Address.parse(request.getAddress()).toString();
     return !isCleanStart(server, request)
         && !address.equals(server.getMember().getAddress())
-        && formerMembers.stream()
-            .map(FormerMemberEntry::getMember)
-            .anyMatch(
-                member ->
-                    member.getServerId() == request.getServerId()
-                        && member.getAddress().equals(address));
+        && (lacksMapOfSuccessor(server, request)
+            || formerMembers.stream()
+                .map(FormerMemberEntry::getMember)
+                .anyMatch(
+                    member ->
+                        member.getServerId() == request.getServerId()
+                            && member.getAddress().equals(address)));
+  }
+
+  /** A process before 0.2.1 reports no map even on the successor's directories. */
+  private static boolean lacksMapOfSuccessor(ServerRecord server, RegisterServerRequest request) {
+    return request.getServerId() != 0
+        && request.hasMapSaved()
+        && server.getReplacementMapVersion() != 0
+        && server.getRegistration().getMapSaved();
   }
 }

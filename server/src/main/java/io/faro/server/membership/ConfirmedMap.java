@@ -22,10 +22,12 @@ public final class ConfirmedMap {
   private List<Path> savedDirectories = List.of();
   private CompletableFuture<Void> lastSave = CompletableFuture.completedFuture(null);
   private boolean ofThisIncarnation;
+  private volatile boolean saved;
 
   private ConfirmedMap(ClusterMapFile file, ClusterMap map) {
     this.file = file;
     this.map = map;
+    this.saved = map.getVersion() != 0;
   }
 
   public static CompletableFuture<ConfirmedMap> load(
@@ -37,6 +39,11 @@ public final class ConfirmedMap {
 
   public ClusterMap get() {
     return map;
+  }
+
+  /** Returns whether a data directory has a map, so that the next process will load one. */
+  public boolean isSaved() {
+    return saved;
   }
 
   /** Returns whether a leader has answered a heartbeat of this process. */
@@ -60,7 +67,7 @@ public final class ConfirmedMap {
     if (lastSave.isDone() && (outdated || !savedDirectories.containsAll(directories))) {
       savedDirectories = directories;
       savedMap = map;
-      lastSave = file.save(serverId, map);
+      lastSave = file.save(serverId, map).thenAccept(written -> saved = written);
     }
   }
 

@@ -64,15 +64,20 @@ public final class ClusterMapFile {
         executor);
   }
 
-  public CompletableFuture<Void> save(long key, ClusterMap map) {
+  /** The result is whether any directory has taken {@code map}. */
+  public CompletableFuture<Boolean> save(long key, ClusterMap map) {
     List<Path> directories = listWritableDirectories();
-    return CompletableFuture.runAsync(
+    return CompletableFuture.supplyAsync(
         () -> {
           ByteString memberList = ProtoConversions.encodeClusterMap(map);
           ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + memberList.size());
           memberList.copyTo(content.putInt(0).putLong(key));
           content.putInt(0, computeChecksum(content)).flip();
-          directories.forEach(directory -> writeContent(directory, content.duplicate()));
+          boolean saved = false;
+          for (Path directory : directories) {
+            saved |= writeContent(directory, content.duplicate());
+          }
+          return saved;
         },
         executor);
   }
@@ -107,7 +112,7 @@ public final class ClusterMapFile {
     return ClusterMap.EMPTY;
   }
 
-  private void writeContent(Path directory, ByteBuffer content) {
+  private boolean writeContent(Path directory, ByteBuffer content) {
     Path path = directory.resolve(sync ? fileName + ".tmp" : fileName);
     try {
       files.delete(path);
@@ -121,8 +126,10 @@ public final class ClusterMapFile {
         files.rename(path, directory.resolve(fileName));
         files.syncDirectory(directory);
       }
+      return true;
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", path, e.toString());
+      return false;
     }
   }
 

@@ -27,6 +27,6 @@ public final class LastRepairedMapFile {
 
   /** Replaces the saved map. The empty map makes the next incarnation check every group. */
   public CompletableFuture<Void> save(long stopToken, ClusterMap map) {
-    return file.save(stopToken, map);
+    return file.save(stopToken, map).thenAccept(saved -> {});
   }
 }

@@ -30,7 +30,9 @@ final class RepairQueue {
     /** Whether it is pending for an event or a failed pass, and not only for recent appends. */
     boolean backlogged;
 
-    /** Whether a block may have no other copy. Only a pass that lists every block rules that out. */
+    /**
+     * Whether a block may have no other copy. Only a pass that lists every block rules that out.
+     */
     boolean mayHaveLastCopy;
 
     /** How often an event made the group's replication uncertain. */

@@ -59,7 +59,11 @@ public final class RepairService implements AutoCloseable {
    * @param leaving whether {@code pendingBytes} assumes that this server's copies disappear
    */
   public record Progress(
-      ClusterMap clusterMap, long pendingBytes, long backlogBytes, long hiddenBytes, boolean leaving) {
+      ClusterMap clusterMap,
+      long pendingBytes,
+      long backlogBytes,
+      long hiddenBytes,
+      boolean leaving) {
     public Progress addRecentBytes(long byteCount) {
       return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving);
     }
@@ -345,7 +349,10 @@ public final class RepairService implements AutoCloseable {
       runningPassCount++;
       new GroupRepair(context, pass.group(), clusterMap, self, leaving, registered)
           .run()
-          .whenCompleteAsync((listingComplete, failure) -> finishPass(pass, Boolean.TRUE.equals(listingComplete), failure), loop);
+          .whenCompleteAsync(
+              (listingComplete, failure) ->
+                  finishPass(pass, Boolean.TRUE.equals(listingComplete), failure),
+              loop);
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server id denotes one history of disks, and a write to any other is noticed. */
@@ -270,8 +271,9 @@ class ServerIdentityTest extends SimulationTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacedHostWithoutAWritableMapDoesNotTakeItsNameBack(boolean readOnly) throws IOException {
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void replacedHostWithoutAWritableMapDoesNotTakeItsNameBack(boolean readOnly, boolean moves)
+      throws IOException {
     startApplication(Topology.withoutRacks(3));
     runSeconds(2);
     server.suspendRestarts();
@@ -280,10 +282,11 @@ class ServerIdentityTest extends SimulationTestBase {
     cluster.waitUntilHealthy();
     successor.suspendRestarts();
     cluster.stopServer(successor);
+    if (moves) {
+      server.changeAddressAtNextStart();
+    }
     for (Path directory : server.getDirectories()) {
       if (readOnly) {
-        // Only the saved map can identify a host at a new address.
-        server.changeAddressAtNextStart();
         server.getDisks().setCondition(directory, Condition.WRITES_FAIL);
       } else {
         server
