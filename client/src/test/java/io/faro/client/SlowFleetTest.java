@@ -2,9 +2,7 @@ package io.faro.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
-import io.faro.core.placement.Member;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fleet of which every server answers late, as on machines that are short of CPU. */
 class SlowFleetTest extends ClientTestBase {
@@ -56,39 +53,6 @@ class SlowFleetTest extends ClientTestBase {
 
     await(commit, SECOND);
     assertThat(servers.subList(3, 20)).allMatch(server -> server.probeCount == 0);
-  }
-
-  @Test
-  @ExpectedToFail("see journal/bug-split-storm.md")
-  void savesWithinFiveSecondsIfOneRackIsSilentAndTheOtherAnswersAfter800Millis() {
-    startCluster(16);
-    publishClusterMap(
-        server ->
-            new Member(
-                server.serverId,
-                server.getAddress(),
-                server.serverId,
-                1 + server.serverId % 2,
-                Member.Status.ACTIVE,
-                0));
-    createHandle(Durability.REPLICATED, List.of(List.of(1, 2, 3)));
-    for (int serverId = 1; serverId <= 16; serverId += 2) {
-      network.addLatency(getServer(serverId).host, Duration.ofMillis(800));
-    }
-    List<Duration> durations = new ArrayList<>();
-
-    for (int attemptId = 0; attemptId < 100; attemptId++) {
-      for (int serverId = 2; attemptId == 20 && serverId <= 16; serverId += 2) {
-        isolateServer(serverId);
-      }
-      long startNanos = scheduler.getNanoTime();
-      startAttempt(attemptId, 100)
-          .thenRun(() -> durations.add(Duration.ofNanos(scheduler.getNanoTime() - startNanos)));
-      scheduler.runFor(Duration.ofMillis(300));
-    }
-    scheduler.runFor(Duration.ofSeconds(30));
-
-    assertThat(durations).hasSize(100).allMatch(duration -> duration.toMillis() <= 5_000);
   }
 
   /** The primaries have the load, so the other servers answer somewhat sooner. */

@@ -86,6 +86,9 @@ public final class ServerLink {
 
   private long probeStartNanos;
 
+  /** When the phase was last requested. */
+  private long pingNanos;
+
   /** Unlike {@link #probeStartNanos}, it includes the wait for a socket. */
   private long connectStartNanos;
 
@@ -274,6 +277,19 @@ public final class ServerLink {
   public void probeIfQuiet() {
     if (context.hasElapsed(getLastEvidenceNanos(), PING_INTERVAL)) {
       probe();
+    }
+  }
+
+  /**
+   * Makes sure that a ping from {@code nanos} or later is under way, whose answer notifies the
+   * watches. It does not wait for an older probe, which would take up to another round trip.
+   */
+  public void pingUnlessSentSince(long nanos) {
+    if (pingNanos < nanos) {
+      pingNanos = context.getNanos();
+      // The periodic probe reads the phase, and handles a failure.
+      calls.callWithoutTimeout(
+          Methods.GET_PHASE, Empty.getDefaultInstance(), notice -> notifyWatches(), failure -> {});
     }
   }
 
@@ -513,6 +529,7 @@ public final class ServerLink {
 
   private void requestPhase() {
     int probeGeneration = generation;
+    pingNanos = context.getNanos();
     calls.callWithoutTimeout(
         Methods.GET_PHASE,
         Empty.getDefaultInstance(),

@@ -34,14 +34,13 @@ final class Copies {
   /** Probes the servers whose acknowledgements need a later sign of life to count. */
   static void probeUnconfirmed(List<Copy> copies) {
     for (Copy copy : copies) {
-      if (copy.state == State.ACKNOWLEDGED
-          && copies.stream()
-              .anyMatch(
-                  other ->
-                      other.state == State.ACKNOWLEDGED
-                          && isPair(copy, other)
-                          && !copy.isConfirmedFor(other))) {
-        copy.link.probe();
+      for (Copy other : copies) {
+        if (copy.state == State.ACKNOWLEDGED
+            && other.state == State.ACKNOWLEDGED
+            && isPair(copy, other)
+            && !copy.isConfirmedFor(other)) {
+          copy.link.pingUnlessSentSince(other.getEarliestConfirmationNanos());
+        }
       }
     }
   }

@@ -50,8 +50,12 @@ final class Copy {
    * repair.
    */
   boolean isConfirmedFor(Copy other) {
-    return other.acknowledgementNanos - link.getLastAliveNanos()
-        <= ServerLink.PING_INTERVAL.toNanos();
+    return link.getLastAliveNanos() >= other.getEarliestConfirmationNanos();
+  }
+
+  /** Returns the earliest sign of life of another server that counts with this acknowledgement. */
+  long getEarliestConfirmationNanos() {
+    return acknowledgementNanos - ServerLink.PING_INTERVAL.toNanos();
   }
 
   /**

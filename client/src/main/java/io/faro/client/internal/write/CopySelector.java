@@ -27,6 +27,7 @@ final class CopySelector {
   private final ServerWatch watch;
   private final boolean allowsSameRack;
   private final boolean requiresAnswer;
+  private final boolean hasDiskAcknowledgement;
   private final List<ServerLink> claimedLinks = new ArrayList<>(3);
   private @Nullable ServerLink failedLink;
   private int consideredCount;
@@ -45,6 +46,7 @@ final class CopySelector {
     this.watch = watch;
     this.allowsSameRack = allowsSameRack;
     this.requiresAnswer = requiresAnswer;
+    this.hasDiskAcknowledgement = Copies.hasDiskAcknowledgement(copies);
     copies.forEach(copy -> claimedLinks.add(copy.link));
   }
 
@@ -106,12 +108,15 @@ final class CopySelector {
 
   /**
    * Returns whether the candidate at {@code index} can be sent a copy now. If a spare was silent
-   * too, the fleet or this client was slow, and the primaries are about to answer as well.
+   * too, the fleet or this client was slow, and the primaries are about to answer as well. A slice
+   * with a disk acknowledgement has already given them the time for that.
    */
   boolean isReady(int index) {
     return getLink(index).isWritable()
-        && (index < candidates.getPrimaryCount() || !getLink(index).isRecovering())
-        && (!requiresAnswer || checkResponsive(index));
+        && (index < candidates.getPrimaryCount()
+            || hasDiskAcknowledgement
+            || !getLink(index).isRecovering())
+        && (!needsAnswer(index) || checkResponsive(index));
   }
 
   /**
@@ -172,8 +177,12 @@ final class CopySelector {
 
   private boolean isAwaited(int index) {
     return isUnconfirmed(index)
-        && !((requiresAnswer || getLink(index).isInFailingRack())
-            && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
+        && !(needsAnswer(index) && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
+  }
+
+  /** An idle connection to a failed rack stays open, so it is no sign of life. */
+  private boolean needsAnswer(int index) {
+    return requiresAnswer || getLink(index).isInFailingRack();
   }
 
   /** In a busy fleet, the server that shows no delay is often one that is unreachable. */

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -416,16 +417,34 @@ final class Slice {
           consideredCount <= spareLimit
               ? spareLimit
               : Math.min(candidates.size(), consideredCount * spareLimit);
-    } else if (!servers.areAnswersLate()
-        && context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
-        && watch.hasServer(link -> link.isWritable() && !link.isResponsive())
-        && !sender.isDelayCommon()) {
-      depth = candidates.getSpareLimit();
+    } else if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
+        && watch.hasServer(link -> link.isWritable() && !link.isResponsive())) {
+      if (servers.areAnswersLate() || sender.isDelayCommon()) {
+        watchFallbackPairs();
+      } else {
+        depth = candidates.getSpareLimit();
+      }
     }
     for (int index = 0; index < depth; index++) {
       if (candidates.getLink(index).isSilenceSignificant()) {
         watch.add(candidates.getLink(index));
       }
+    }
+  }
+
+  /**
+   * Watches the two servers that would take the slice after the loss of any one rack or domain.
+   * They are the primaries, and one spare if two of those share a rack. While answers are late, a
+   * connection that opens only after a timeout would be too late for the redirect's 5 s.
+   */
+  private void watchFallbackPairs() {
+    for (int primaryIndex = 0; primaryIndex < candidates.getPrimaryCount(); primaryIndex++) {
+      ServerLink primary = candidates.getLink(primaryIndex);
+      IntStream.range(0, candidates.getSpareLimit())
+          .mapToObj(candidates::getLink)
+          .filter(primary::isIndependentOf)
+          .limit(2)
+          .forEach(watch::add);
     }
   }
 
