@@ -24,8 +24,7 @@ With seeds 7311 (first rule), 7312 and 7321 they were 1.6 s, 3.2 s and 3.6 s. Th
 **A new bug.** A tester, a model, lost one of two racks while the other answered after 550 ms. Its servers timed out one after another, and writes took over 10 s. Late answers no longer excuse the rack of a server that has just timed out.
 Suspecting and probing that rack gave 6.5 s in `SpareSearchTest.savesWithinTheLimitIfOneRackIsSilentAndTheOtherAnswersLate`. The test passed its 5 s once the slice also stopped waiting for their timeouts.
 
-**Still open.** The tester's case on real processes now takes 7.0 and 7.7 s, against 3.0 and 3.3 s for a client of 0.2.0. In a simulation with answers after 800 ms, a write takes 15 s, and 17 s with the rule for late answers turned off.
-So the rest has another cause, perhaps the round trips that confirm two acknowledgements. `SlowFleetTest.savesWithinFiveSecondsIfOneRackIsSilent...` is expected to fail.
+That was not enough: the tester's case on real processes still took 7.0 and 7.7 s. [Its own entry](bug-rack-loss-with-latency.md) has the rest.
 
 **Cost.** If servers without a common rack fail while the others answer late, they time out one after another. Servers that are really silent for 1.5 s are still left, so a fleet that stalls that long can still spread a group.
 The lead about [the location hint](bug-deep-location-hint.md) concerns reads, and played no part here: no read had begun when the collapse did.

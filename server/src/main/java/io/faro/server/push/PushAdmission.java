@@ -238,6 +238,12 @@ final class PushAdmission {
     repaymentTagsByApplication.put(applicationId, Math.max(repaymentTag, ordinaryTag) + byteCount);
   }
 
+  /** The request got no space, and its repetition is charged again. */
+  private void refundRedirect(Waiter waiter) {
+    repaymentTagsByApplication.computeIfPresent(
+        waiter.applicationId, (id, repaymentTag) -> repaymentTag - waiter.byteCount);
+  }
+
   private long getAvailableBytes() {
     return freeBytes.getAsLong() - reservedBytes;
   }
@@ -320,6 +326,7 @@ final class PushAdmission {
       deferredByApplication.values().removeIf(PriorityQueue::isEmpty);
       expiredHead = !all && removed.contains(head) ? head : null;
       removed.forEach(this::removeFromFlow);
+      removed.stream().filter(Waiter::isRedirect).forEach(this::refundRedirect);
       removed.forEach(waiter -> expiredTags.merge(waiter.key, waiter.finishTag, Math::min));
     }
     removed.forEach(waiter -> waiter.result.completeExceptionally(failure));

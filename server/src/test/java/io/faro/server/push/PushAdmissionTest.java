@@ -250,6 +250,22 @@ class PushAdmissionTest {
   }
 
   @Test
+  void doesNotChargeARedirectThatExpiresAndIsRepeated() {
+    fillBuffer(1, 2);
+    request(2, 100, Kind.REDIRECT);
+    for (int index = 0; index < 10; index++) {
+      CompletableFuture<Reservation> expired = admission.reserve(1, 50, Kind.REDIRECT, () -> false);
+      admission.expireWaiters();
+      assertThat(expired).isCompletedExceptionally();
+    }
+    CompletableFuture<Reservation> repeated = request(1, 50, Kind.REDIRECT);
+
+    flush(50);
+
+    assertThat(repeated).isCompletedWithValueMatching(Reservation::isRedirect);
+  }
+
+  @Test
   void redeemsACreditOnceForItsSessionOrExpiresIt() {
     AtomicLong nanos = new AtomicLong();
     CreditTable credits = new CreditTable(nanos::get, Limits.GRANT_LIFETIME);

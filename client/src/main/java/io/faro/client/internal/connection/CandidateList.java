@@ -20,6 +20,8 @@ public final class CandidateList {
   private List<Member> members = List.of();
   private long mapVersion = -1;
   private int splitLevel;
+  private int watchedCount;
+  private long watchedCountMapVersion = -1;
 
   CandidateList(ServerTable table, GroupPlacement placement) {
     this.table = table;
@@ -58,6 +60,17 @@ public final class CandidateList {
   public boolean isWatched(int index) {
     return index < CandidateDepths.WATCHED
         || index < CandidateDepths.countWatched(computeOrder(), member -> true);
+  }
+
+  /** Returns a number of leading candidates that includes all on which repair counts a copy. */
+  public int getMaxWatchedCount() {
+    if (watchedCountMapVersion != table.getClusterMap().getVersion()) {
+      watchedCountMapVersion = table.getClusterMap().getVersion();
+      watchedCount =
+          CandidateDepths.countWatched(
+              computeOrder(), member -> member.status() == Member.Status.ACTIVE);
+    }
+    return watchedCount;
   }
 
   /**

@@ -37,6 +37,9 @@ public final class ServerTable {
   private static final Duration CONNECTION_IDLE_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofMillis(500);
 
+  /** A server that reaches the leader has its map confirmed several times in this period. */
+  private static final Duration MAX_MAP_AGE = Duration.ofSeconds(5);
+
   /** Long enough to probe every candidate again, so that no earlier refusal decides. */
   public static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
 
@@ -162,6 +165,34 @@ public final class ServerTable {
         };
     links.forEach(link -> requestClusterMap(link, countDown));
     context.loop().execute(countDown);
+  }
+
+  /**
+   * As {@link #refreshClusterMapFromAll}, but also asks the coordinators if the connected servers
+   * have only a stale map.
+   */
+  public void fetchCurrentMap(Runnable onDone) {
+    refreshClusterMapFromAll(
+        () -> {
+          if (coordinatorMapSource != null && hasOnlyStaleServers()) {
+            coordinatorMapSource.fetchMap(
+                clusterMap.getVersion(), this::recordConfirmedMap, onDone);
+          } else {
+            onDone.run();
+          }
+        });
+  }
+
+  /**
+   * Asks the coordinators for the map, at a limited rate, if the connected servers have given only
+   * stale ones to an operation that has been refreshing it since {@code waitStartNanos}.
+   */
+  public void replaceStaleMap(long waitStartNanos) {
+    if (coordinatorMapSource != null
+        && context.hasElapsed(waitStartNanos, MAX_MAP_AGE)
+        && hasOnlyStaleServers()) {
+      coordinatorMapSource.confirmMap(clusterMap.getVersion(), this::recordConfirmedMap);
+    }
   }
 
   /** Returns whether the map lists every server that was a member at {@code nanos} and still is. */
@@ -327,6 +358,13 @@ public final class ServerTable {
                 List.copyOf(observers).forEach(Runnable::run);
               });
     }
+  }
+
+  /** Without a connected server, {@link #refreshClusterMap} asks the coordinators. */
+  private boolean hasOnlyStaleServers() {
+    return !closed
+        && context.hasElapsed(mapConfirmationNanos, MAX_MAP_AGE)
+        && !listReadableLinks().isEmpty();
   }
 
   private void resetCoordinatorMapSource() {

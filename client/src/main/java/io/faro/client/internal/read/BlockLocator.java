@@ -27,11 +27,12 @@ import org.jspecify.annotations.Nullable;
  * Searches the servers until a {@link RangeTable} is complete. Confined to the client's loop.
  *
  * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it keeps asking the
- * candidates to which repair copies, and adds another every ten seconds. Once all hinted ones have
- * answered, it doubles the depth up to the whole cluster. Loss takes two passes, each with a new
- * answer from every member, because repair can copy a block to a server that has already answered.
- * In the second one, no server may be down or fail. A leader must have confirmed the members since
- * the read began. A change of membership starts over, and so does a removed server that still runs.
+ * candidates to which repair copies, asks the others on which repair counts a copy, and adds
+ * another every ten seconds. Once all hinted ones have answered, it doubles the depth up to the
+ * whole cluster. Loss takes two passes, each with a new answer from every member, because repair
+ * can copy a block to a server that has already answered. In the second one, no server may be down
+ * or fail. A leader must have confirmed the members since the read began. A change of membership
+ * starts over, and so does a removed server that still runs.
  */
 final class BlockLocator implements LocateCall.Listener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
@@ -314,7 +315,7 @@ final class BlockLocator implements LocateCall.Listener {
     boolean hasCorruptBlock = rejections.hasMissingCorruptBlock();
     if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers) {
       long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
-      depthLimit = (int) Math.min(depthLimit, SearchRound.REPAIR_DEPTH + intervalCount);
+      depthLimit = (int) Math.min(depthLimit, round.watchedDepth + intervalCount);
     }
     if (extraDepth < depthLimit) {
       extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));
@@ -326,6 +327,7 @@ final class BlockLocator implements LocateCall.Listener {
     if (awaitsMapConfirmation) {
       servers.requestMapConfirmation();
     }
+    servers.replaceStaleMap(searchStartNanos);
     boolean awaitsFormerMember =
         !context.hasElapsed(formerMemberNanos, FORMER_MEMBER_PROBE_INTERVAL);
     if (round.unavailableServer == null
@@ -369,7 +371,7 @@ final class BlockLocator implements LocateCall.Listener {
     }
     hasRefreshedFinalMap = true;
     endingPass = true;
-    servers.refreshClusterMapFromAll(
+    servers.fetchCurrentMap(
         () -> {
           endingPass = false;
           advanceSearch();

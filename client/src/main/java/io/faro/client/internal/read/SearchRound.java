@@ -3,6 +3,7 @@ package io.faro.client.internal.read;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
+import io.faro.core.Durability;
 import io.faro.core.Hashing;
 import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.GroupPlacement;
@@ -74,6 +75,11 @@ final class SearchRound {
   /** Whether a probe in progress or a due retry will decide if such a server is available. */
   boolean probing;
 
+  /**
+   * The extra depth that covers, for every target, the candidates on which repair counts copies.
+   */
+  int watchedDepth = REPAIR_DEPTH;
+
   private final ServerTable servers;
   private final SearchHistory history;
   private final boolean prefersCached;
@@ -144,9 +150,12 @@ final class SearchRound {
       boolean isHolder = target.listHolders(servers).contains(link);
       addQuery(link, target, false, isHolder && !history.hasResponded(target, link));
     } else if (!holderWaitsForSocket) {
+      if (extraDepth > 0 && target.placement.durability() == Durability.REPLICATED) {
+        watchedDepth = Math.max(watchedDepth, candidates.getMaxWatchedCount() - hintedDepth);
+      }
       // The level 0 list of the same streams covers the rest of the cluster.
       int depth =
-          target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, REPAIR_DEPTH);
+          target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, watchedDepth);
       addUnhintedCandidates(target, candidates, hintedDepth, depth, downHolder);
     }
   }

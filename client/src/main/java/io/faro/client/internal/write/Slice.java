@@ -286,6 +286,7 @@ final class Slice {
     if (copies.isEmpty() && consideredCount == candidates.size()) {
       // Servers may have joined since the map of the handle.
       sender.getServers().refreshClusterMap();
+      sender.getServers().replaceStaleMap(startNanos);
     }
     ServerLink failedLink = selector.getFailedLink();
     if (failedLink != null && countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
