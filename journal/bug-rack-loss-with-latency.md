@@ -1,0 +1,28 @@
+# The loss of a rack delayed writes by 7 s while the other servers answered late
+
+**Found by** an independent tester (a model), with two racks and a round trip of 550 ms to the surviving one. It was a regression of [the split storm's fix](bug-split-storm.md): a client of 0.2.0 took 3 to 4 s.
+
+**Cause.** We suspected the round trips that confirm [two acknowledgements](bug-paused-writer.md). Traces of a simulated writer showed that to be the smallest of three causes:
+
+1. While answers were late, a copy went to any idle connection, also to the lost rack. Each cost a timeout of 1.5 s, one after another.
+2. The writer connected to the server for the second domain only after the timeout. That takes four round trips, and then it gave the primaries another 0.5 s.
+3. A confirmation first waited for a ping in progress, which was too old to count. So it took up to two round trips.
+
+**Fix.** A server in the rack of a timeout must answer before it gets a copy. After a silence of 0.75 s, a slice connects to its primaries and at most one spare, whatever the other servers do.
+A disk acknowledgement ends the wait for the primaries. A confirmation sends its own ping, at most four times a second for each connection. The rule by which two acknowledgements count is unchanged.
+
+**A wrong test.** The expected failure in `SlowFleetTest` inherited pushes of 2 KiB, whose send limit is one block in a round trip. Its load exceeded that without any fault, and a client of 0.2.0 fell behind in such a run too.
+It moved to `RackLossWithLatencyTest` with the default sizes, and the same load, fault and limit. There it fails without the fix, as do the three tests of the causes.
+
+**Result.** The longest attempt in six rounds of the tester's case, on a busy machine, beside clients of 0.2.0 that took 3.0 to 3.8 s:
+
+| Before | 5.1, 4.7, 7.1, 4.6, 4.6, 4.0 s |
+|---|---|
+| After | 3.4, 3.9, 3.7, 4.1, 3.6, 4.0 s |
+
+`split-storm` kept every group on 3 servers. Its longest redirects were 0.64 s (seed 403122) and 1.9 s (seed 7312), after 2.4 to 3.6 s before.
+
+**What remains.** One round trip more than 0.2.0. Without it, a server could have failed and been repaired before the second copy arrived, and no answer would show that. In 8 simulated layouts with two racks, the longest time from the fault
+to a saved block was 5.0 s at a round trip of 800 ms (before: 9.1 s; 0.2.0: 4.2 s), and 5.7 s at 1 s (10.0 s; 5.2 s). The test at 1.2 s is expected to fail.
+
+**Cost.** While answers are late, up to two more connections for each group.
