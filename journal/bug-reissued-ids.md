@@ -14,14 +14,22 @@ admit 400 servers in a second, and random ones would repeat in 15% of the cases 
 heartbeats carry the highest id in the sender's map, and a new leader issues none for 3 s, or for up to 10 s while a known server has not reconnected. The first leader of a cluster does not wait.
 A leader that hears no server leaves a gap, as `recover` does. That gap now varies between 1,024 and 5,116, so that two of them rarely end at the same id.
 
-**Still open, and why.** If servers run and none of them knows a lost server id, and `recover` was not run, a new server can get it. Two leaders that start from one log
-and hear the same servers differ only in their clocks and random numbers, and no rule on those excludes a repetition among the million ids that 0.2.0 accepts:
+**Still open.** If servers run and none of them knows a lost server id, and `recover` was not run, a new server can get it.
 
-- *Witnesses.* A majority of the servers could confirm each id before it is issued. But the backup may list no server, or the lost entries may have removed all that it lists. The rule would also forbid adding servers while most are down.
-- *The clock.* A leader that can issue one id within a minute of its election must own one id for every minute, used or not. The million then lasts under two years, and 400 ids in ten minutes use it up in 17 days.
-- *Random gaps* only make a repetition unlikely. One in every term that adds a server would grow each lease by 3 KB, because clients of 0.2.0 index an array by id, and would exhaust the ids after about 330 such terms.
+**No rule excludes that within the id range of 0.2.0.** Suppose that a leader gives `n` new servers their ids within `T` of its election, and that no id is ever issued twice.
 
-Ids of 31 bits could follow the clock, but a coordinator of 0.2.0 would refuse their servers after a rollback, and allocate a gigabyte for each lease.
+1. Take a backup. Let `S(k)` be the ids that a leader may issue to `n` new servers, if it starts from that backup `k` times `T` later. It has at least `n` elements.
+2. For any `j < k`, this can happen: the leader of `j` issues its ids, the new servers lose power, and the backup is restored at `k`. Every other peer was cut off from the backup until then, and returns with the state that it had.
+   The leader of `k` receives exactly what it would have if that of `j` had never run. It may thus issue any id of `S(k)`, so `S(j)` and `S(k)` must be disjoint.
+3. A backup of age `A` therefore needs `n * A / T` ids. This holds for any use of clocks, random numbers, names and witnesses, and for a single restore.
+
+With the million ids that 0.2.0 accepts, 400 servers in ten minutes cover a backup of 17 days, and ids near the million make every lease 1 MB. Leases of 10 KB cover four hours.
+The only way out of step 2 is to issue no id until a peer has confirmed it. But the backup may list no server, or only ones that are gone, and such a cluster could never get another.
+
+**An attempt** put a random gap before the first id of every term, which passes the expected failure. On the fake cluster, with an election in the lost entries, ids still repeated in 5 of 20,000 restores with one new server
+on each side, and in 20 of 3,000 with twenty. Each lease had 147 KB after 50 terms that added a server, and the ids ran out in the 327th. It would cost every cluster that, to make a rare fault rarer, so it was dropped.
+
+Ids of 31 bits would cover a century, but a coordinator of 0.2.0 would refuse their servers after a rollback, and allocate a gigabyte for each lease.
 
 **So the repetition no longer strands blocks.** The first owner used to be refused forever. If the id's other owner is running, the leader now refuses it as it does a replaced server, so it copies its blocks
 to the members and exits. The same holds for a cloned host. Reads of those blocks fail until then, as they would for any server that an unnoticed rollback has lost.

@@ -4,36 +4,24 @@
 
 **Cause.** The leader guessed which bytes were surplus: all that a dead server had when it returned. Those need not have been copied, and copies for a new rack or a failed disk were missed.
 
-**Fix.** A repair marks its pushes, and each server reports how many of its bytes came from one. An application's usage is the lesser of what live servers store and what its clients wrote.
-What a dead, removed or crashed server had still counts as written, so a copy that replaces it counts, and an additional one does not.
+**What failed.** My first fix marked repair's pushes, and kept one sum of lost bytes for each application, up to which copies counted. That sum did not say which shuffle had lost them, and the next leader did not have it.
+Testers (models) found six errors in it, and each patch lowered the usage when in doubt, until it fell to 0.25 of the written bytes in a tester's run. I had rejected sizes for each shuffle for their memory.
+Not counting copies at all is simpler still, but a fleet that is replaced by decommissioning would then report no usage.
 
-Not counting repaired bytes at all was simpler, but a fleet that is replaced by decommissioning would then report no usage. My first version took every decrease without a restart for a deletion, and an existing test
-showed that it then missed replaced blocks. A decrease is now a loss unless the server has applied a deletion.
+**Fix.** One rule, in `ShuffleAccounts`: a shuffle counts with the lesser of what servers store and what clients wrote. The written bytes grow with the reported pushes, and only a deletion lowers them.
+Until a shuffle loses or gains a copy they equal the stored bytes, which any leader can learn. From then on they are in the application's record in the log.
+Servers of 0.2.0 report neither sizes for each shuffle nor copies, so their applications also keep the old guess.
 
-**Limits.** The mark is not on disk. The leader carries it over a server's restart, but a new leader counts the copies from before it.
-Servers of 0.2.0 neither set nor report it. I first let a returned server's surplus count with them, and changed the existing test's workload to match. A reviewer (a model) showed that this
-weakened the promise, so an application that such a server has reported keeps the old guess, with its escape.
+**Measured.** In `random-quota-elections.py` and `random-quota.py`, three runs of four minutes with random faults, deletions and elections, the usage equalled the written bytes to two decimals in all 75 checks.
+`usageEqualsTheWrittenBytesThroughFaultsDeletionsAndElections` failed for all four of its seeds before, once with a usage that was too high. It now passed for 150.
 
-**Later finds** of a tester (a model). A returning server's first report counted shuffles that had been deleted in its absence; it is now left out if it needs a deletion.
-Two more had one cause: the bytes that copies may replace only ever grew, so later surplus copies counted in their place. They now fall in three ways:
+**No rule on sizes is exact.** Let three running servers store `x` bytes each, of which the third's are copies. Either clients wrote `x` bytes twice and the third copy is surplus, or they wrote more, and the third server
+has replaced a lost holder of some. If that holder's last report did not reach the log, a new leader sees the same sizes for `2x` and for `3x` written bytes. Likewise, a lost server cannot say how much of its share
+a deletion of some attempts has covered. The leader takes the lower figure, so that no job fails. Only a comparison of the holders' block indexes would tell, after each such event and for every group.
+[The manual](../docs/operations.md#quota-and-full-disks) lists the cases. One is too high: after a restart, unreported copies look like the last writes before it, which every upgrade has.
 
-- A server's written bytes grow by more than clients have pushed, so a disk has returned. That needs a third field: the sizes alone look like new writes.
-- A server deletes copies.
-- A repair has finished and the driver has deleted something. What no copy has replaced by then is forgotten, because its server will never report the deletion.
+**Tests.** `RepairQuotaTest`, `ByteOriginsTest` and `ApplicationsTest`, in which `copyOfARemovedServersBlocksCountsUnderANewLeader` was an expected failure.
+Its reports now have sizes for each shuffle, with the same expected figures.
 
-The leader does not know which shuffle a copy belongs to, so every doubt lowers the usage, by at most the bytes that were lost. Sizes for each shuffle would be exact, but the leader
-would have to keep one for each pair of shuffle and server.
-
-Another tester (a model) found the opposite: deleted copies kept exempting later writes, after a restart or when the shuffle id was written again. What clients have pushed to the running process now always counts
-(`copiesFromBeforeARestartExemptNoLaterWrites`, `ByteOriginsTest`). My first version missed new attempts that were written before the old ones were deleted, which the tester's script showed.
-
-Two more testers (models) found that a dead server's return restored bytes that a deletion had taken back, because a subtraction was clamped at 0 before the loss was added,
-and that a new leader counted every copy although no server was absent. It now counts them only if one is
-(`deletedBlocksThatADeadServerHasLostMakeNoCopyCount`, `newLeaderCountsNoCopyIfNoServerIsAbsent`; both failed before).
-
-**What remains** is that doubt. In a tester's four minutes of random faults and deletions, no usage was too high, and the lowest was 75% of the written bytes, so an application can pass its quota by
-what repair has copied. `copyOfARemovedServersBlocksCountsUnderANewLeader` is expected to fail.
-
-**Tests.** `RepairQuotaTest` and `ApplicationsTest`, in which `diskThatReturnsAfterItsRepairDoesNotCountTwice` and `bytesOfARemovedServerMakeNoLaterCopyCount` were expected failures. Its `crashAndReturnOfAServerChangeNeitherQuotaNorUsage` runs with servers of both kinds.
-
-**Cost.** Three additive fields, and about 40 more bytes in the leader for each pair of application and server.
+**Cost.** Five additive fields. The leader keeps about 45 bytes for each pair of shuffle and server, for up to 10,000 shuffles of an application.
+After a loss, it rewrites the record of each affected application, at most once in a report interval.

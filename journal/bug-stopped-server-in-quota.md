@@ -4,8 +4,8 @@
 
 **Cause.** The leader kept the stopped server's last inventory, which has no bytes for each shuffle, so it could not subtract the deletions.
 
-**Fix.** A server in a planned stop adds nothing to the usage until its next inventory.
+**Fix.** Inventories have the bytes of each shuffle, and a stopped server's count until their deletion. At first it added nothing to the usage, which let an application pass its quota during a wave.
 
-**Test.** `ApplicationsTest.stoppedServerAddsNoUsageBecauseItCannotReportDeletions`, which failed before.
+**Test.** `ApplicationsTest.stoppedServerAddsNoUsageBecauseItCannotReportDeletions`, which failed before, and `shufflesOfAStoppedServerCountUntilTheirDeletion`.
 
-**Cost.** During a wave, an application can exceed its quota by what it stores on the stopped servers.
+**Cost.** A stopped server of 0.2.0 or earlier adds nothing, because it reports no such sizes.

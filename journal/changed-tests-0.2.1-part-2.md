@@ -51,7 +51,7 @@ The other modified test files only gained tests or helpers. No existing file of 
 | P118 | A join with an empty side reports errors that the built-in shuffle skips. | **No.** It is the [cost of a fix](bug-spark-adaptive-row-counts.md), whose alternatives were rejected. |
 | P125 | Before a stage's last attempt, all maps run again. | **No.** A search that fetches blocks was [rejected for its cost](bug-spark-corrupt-maps.md). |
 | P14, P15 | The disks' time comes on top of the 5 s. It was a "known miss", and the longest write rose from 5.5 to 9.7 s. | [Yes](bug-overload-tests.md) for large reads. **No** for writes, so the guarantees call it a known miss again. |
-| P147, P148 | Usage can be too low after a repair, and more surplus copies can count after a change of leader. | **No.** Exact sizes were [rejected for their memory](bug-repair-quota.md). |
+| P147, P148 | Usage can lack writes that no report brought to a leader before a fault, and repaired blocks after a partial deletion. | The [rule is now exact](bug-repair-quota.md) otherwise, and the journal shows that no rule on sizes is in these cases. 0.2.0 counted too much in them if a copy was surplus. |
 | P30 | A write also gets the quota error beyond 2.7 million runs on a server. | [Some bound is needed](bug-metadata-heap.md); the server used to exit. |
 | P80 | One delayed read holds back every wave until it ends. | [Yes](bug-wait-report.md), without a second copy of `disk` shuffles |
 | P167 | A version that has served is left only with the coordinators' consent. | **No.** It is the [cost of a fix](bug-trial-undoes-rollback.md). |

@@ -2,6 +2,7 @@ package io.faro.coordinator.application;
 
 import com.google.protobuf.ByteString;
 import io.faro.coordinator.proto.ApplicationRecord;
+import io.faro.coordinator.proto.RepairedShuffle;
 import io.faro.transport.WaitSum;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
@@ -12,6 +13,9 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** An application's record with its lease and usage, which are not replicated. */
 final class ApplicationActivity {
@@ -22,6 +26,7 @@ final class ApplicationActivity {
   /** In ascending order of both fields: a report replaces earlier ones with more time left. */
   private final Deque<ReadReport> readReports = new ArrayDeque<>(1);
 
+  final ShuffleAccounts shuffleAccounts;
   private final ApplicationRecord record;
   private final WaitSum waitTimes = new WaitSum();
   private ApplicationState state = ApplicationState.APPLICATION_STATE_RUNNING;
@@ -32,21 +37,18 @@ final class ApplicationActivity {
   private long driverHeardMillis;
 
   private long storedBytes;
-  private long writtenBytes;
 
-  /** Written bytes whose server has lost them or is gone, and that repair may have replaced. */
-  private long displacedBytes;
-
-  /** The copies that replaced nothing when a repair last finished. */
-  private long surplusBytes;
-
-  private boolean deletionUnsettled;
+  /** The part of {@code storedBytes} that servers of 0.2.0 or earlier may have copied. */
+  private long returnedBytes;
 
   private long peakStoredBytes;
   private boolean unmarkedCopies;
 
-  ApplicationActivity(ApplicationRecord record, long nowMillis) {
-    this.record = record;
+  ApplicationActivity(
+      ApplicationRecord record, long nowMillis, IntToLongFunction getDeletionWatermark) {
+    this.record = record.toBuilder().clearRepairedShuffles().build();
+    this.shuffleAccounts =
+        new ShuffleAccounts(record.getRepairedShufflesList(), getDeletionWatermark);
     this.renewedMillis = nowMillis;
   }
 
@@ -100,12 +102,24 @@ final class ApplicationActivity {
 
   /** Returns what the servers store, without the copies that repair has added to those written. */
   long getStoredBytes() {
-    return isRunning() ? Math.min(storedBytes, writtenBytes + displacedBytes) : 0;
+    return isRunning()
+        ? storedBytes
+            - Math.max(returnedBytes, shuffleAccounts.getSurplusBytes())
+            + shuffleAccounts.getWrittenStoppedBytes()
+        : 0;
   }
 
-  void addBytes(long storedByteCount, long writtenByteCount) {
+  /** Returns whether a running server has blocks of the application, surplus ones included. */
+  boolean hasBlocks() {
+    return storedBytes > 0;
+  }
+
+  void addBytes(long storedByteCount, long returnedByteCount) {
     storedBytes += storedByteCount;
-    writtenBytes += writtenByteCount;
+    returnedBytes += returnedByteCount;
+  }
+
+  void updatePeak() {
     peakStoredBytes = Math.max(peakStoredBytes, getStoredBytes());
   }
 
@@ -118,25 +132,10 @@ final class ApplicationActivity {
     return unmarkedCopies;
   }
 
-  void addDisplacedBytes(long byteCount) {
-    displacedBytes = Math.max(0, displacedBytes + byteCount);
-  }
-
-  void recordDeletion() {
-    deletionUnsettled = true;
-  }
-
-  /**
-   * Forgets the displaced bytes that no copy has replaced, if a deletion may have included them: no
-   * server would ever report that. Call it only while no repair is pending.
-   */
-  void settleDisplacedBytes() {
-    long copiedBytes = storedBytes - writtenBytes;
-    surplusBytes = Math.min(copiedBytes, Math.max(surplusBytes, copiedBytes - displacedBytes));
-    if (deletionUnsettled) {
-      deletionUnsettled = false;
-      displacedBytes = Math.min(displacedBytes, copiedBytes - surplusBytes);
-    }
+  /** Returns the record that the log should have, or null if it has not changed. */
+  @Nullable ApplicationRecord takeChangedRecord() {
+    List<RepairedShuffle> shuffles = shuffleAccounts.takeChangedRecords();
+    return shuffles == null ? null : record.toBuilder().addAllRepairedShuffles(shuffles).build();
   }
 
   void addWaitTimes(WaitTimes added, long nowMillis) {

@@ -76,6 +76,7 @@ public final class Applications {
   private final Map<ByteString, ApplicationActivity> runningByRequestDigest = new HashMap<>();
   private final Map<Integer, ServerUsage> usageByServerId = new HashMap<>();
   private boolean disksFull;
+  private long nextSaveMillis;
 
   /** Computed at most once in a tick. */
   private @Nullable List<Long> endedIdDeltas;
@@ -135,10 +136,9 @@ public final class Applications {
     }
     application.renewLease(leaseClock.getMillis());
     application.setDriverHeardMillis(clock.getMillis());
-    deletions.add(application.getId(), request.getDeletionsList());
-    if (request.getDeletionsCount() > 0) {
-      application.recordDeletion();
-    }
+    deletions
+        .add(application.getId(), request.getDeletionsList())
+        .forEach(application.shuffleAccounts::recordDeletion);
   }
 
   /** Returns the part of a lease that concerns the application. */
@@ -186,12 +186,7 @@ public final class Applications {
       int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
     boolean wasAbsent =
         unreportedActivity.recordReport(serverId) && !getUsage(serverId).isStopped();
-    getUsage(serverId)
-        .update(
-            incarnation,
-            inventory,
-            state.getServers().stream().anyMatch(Applications::isReplaced),
-            this::findOrAdopt);
+    getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
     response.addAllDeletions(deletions.findMissed(serverId, inventory));
     if (response.getDeletionsCount() > 0) {
       getUsage(serverId).skipReportAfterReturn();
@@ -248,9 +243,7 @@ public final class Applications {
     state.getServers().stream()
         .filter(Applications::isReplaced)
         .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
-    if (quota.isRepairFinished()) {
-      runningById.values().forEach(ApplicationActivity::settleDisplacedBytes);
-    }
+    saveRepairedShuffles();
     summaryLog.logEndedBefore(clock.getMillis() - unreportedActivity.getReportDelayMillis());
     leaseClock.tick();
     long maxExpiredMillis = leaseClock.getConfirmedMillis() - getLeaseMillis();
@@ -316,7 +309,7 @@ public final class Applications {
     for (ApplicationActivity application : runningById.values()) {
       long remainingMillis = application.getMinRemainingReadMillis(oldestMillis);
       // Clients send these reports, but only the servers say whether there is anything to read.
-      if (remainingMillis != Long.MAX_VALUE && application.getStoredBytes() > 0) {
+      if (remainingMillis != Long.MAX_VALUE && application.hasBlocks()) {
         return Optional.of(
             "a read of application %d with disk durability has only %s of read.timeout left"
                 .formatted(application.getId(), Display.formatMillis(remainingMillis)));
@@ -374,7 +367,12 @@ public final class Applications {
   }
 
   private ApplicationActivity trackApplication(ApplicationRecord record) {
-    ApplicationActivity application = new ApplicationActivity(record, leaseClock.getMillis());
+    long applicationId = record.getApplicationId();
+    ApplicationActivity application =
+        new ApplicationActivity(
+            record,
+            leaseClock.getMillis(),
+            shuffleId -> deletions.getWatermark(applicationId, shuffleId));
     runningById.put(application.getId(), application);
     runningByRequestDigest.put(application.getRequestDigest(), application);
     return application;
@@ -390,6 +388,22 @@ public final class Applications {
     endedById.put(application.getId(), application);
     if (endedById.size() > MAX_ENDED_APPLICATIONS) {
       endedById.remove(endedById.keySet().iterator().next());
+    }
+  }
+
+  /** Replicates the written bytes of repaired shuffles, once for each round of reports. */
+  private void saveRepairedShuffles() {
+    if (clock.getMillis() < nextSaveMillis) {
+      return;
+    }
+    nextSaveMillis = clock.getMillis() + Math.max(1_000, membership.getInventoryIntervalMillis());
+    for (ApplicationActivity application : runningById.values()) {
+      ApplicationRecord record = application.takeChangedRecord();
+      if (record != null) {
+        writer.write(Change.newBuilder().setPutApplication(record));
+        // A server's loss can change more records than a log entry holds.
+        writer.commit();
+      }
     }
   }
 

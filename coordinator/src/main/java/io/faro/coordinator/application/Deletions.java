@@ -61,23 +61,35 @@ final class Deletions {
     }
   }
 
-  /** Records all of {@code deletions}, or none with a failure that the driver retries. */
-  void add(long applicationId, List<ShuffleDeletion> deletions) {
+  /**
+   * Records all of {@code deletions}, or none with a failure that the driver retries. Returns the
+   * ids of the shuffles whose watermark has risen.
+   */
+  List<Integer> add(long applicationId, List<ShuffleDeletion> deletions) {
     Limits.checkRange("the deletion count", deletions.size(), 0, MAX_DELETIONS_PER_RENEWAL);
     if (deletions.isEmpty()) {
-      return;
+      return List.of();
     }
+    List<Integer> shuffleIds = new ArrayList<>();
     forgetOldest(sequencesByKey.size() + deletions.size() - MAX_DELETIONS);
     for (ShuffleDeletion deletion : deletions) {
       ShuffleDeletion existing = state.getDeletions(applicationId).get(deletion.getShuffleId());
       if (existing == null || existing.getBelowAttemptId() < deletion.getBelowAttemptId()) {
         Key key = new Key(applicationId, deletion.getShuffleId());
         appendKey(key);
+        shuffleIds.add(key.shuffleId());
         writer.write(
             Change.newBuilder()
                 .setPutDeletion(toMessage(key).setBelowAttemptId(deletion.getBelowAttemptId())));
       }
     }
+    return shuffleIds;
+  }
+
+  /** Returns the attempt id below which a shuffle is deleted, or 0. */
+  long getWatermark(long applicationId, int shuffleId) {
+    ShuffleDeletion deletion = state.getDeletions(applicationId).get(shuffleId);
+    return deletion == null ? 0 : deletion.getBelowAttemptId();
   }
 
   /** Returns the deletions that {@code inventory} shows its server has not applied. */

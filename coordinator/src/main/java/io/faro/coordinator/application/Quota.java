@@ -5,7 +5,6 @@ import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.DiskReports;
 import io.faro.transport.proto.DiskReport;
-import io.faro.transport.proto.HeartbeatRequest;
 import java.util.List;
 
 /**
@@ -35,20 +34,6 @@ final class Quota {
 
   boolean isExceededBy(ApplicationActivity application) {
     return quotaBytes > 0 && application.getStoredBytes() > quotaBytes;
-  }
-
-  /** Returns whether every server that is not dead has replaced the copies that were lost. */
-  boolean isRepairFinished() {
-    return state.getServers().stream()
-        .filter(server -> !server.getDead())
-        .allMatch(
-            server -> {
-              HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
-              return membership.isLive(server)
-                  && !server.getDrained()
-                  && heartbeat.getKnownMapVersion() >= state.getCluster().getRepairMapVersion()
-                  && heartbeat.getUnderReplicatedBytes() <= heartbeat.getRecentWriteBytes();
-            });
   }
 
   void update() {

@@ -30,7 +30,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
@@ -164,6 +163,22 @@ class ApplicationsTest {
   }
 
   @Test
+  void shufflesOfAStoppedServerCountUntilTheirDeletion() {
+    reportUsage(server, newUsage(newShuffle(0, 600, 0, 0), newShuffle(1, 300, 50, 0)));
+    server.terminate();
+    cluster.runSeconds(2);
+    assertLease(900, 1_000);
+
+    renewLease(applicationId, newDeletion(0, 1));
+    assertLease(300, 1_000);
+
+    reportUsage(server, newUsage(newShuffle(0, 0, 0, 600), newShuffle(1, 0, 0, 350)));
+    server.start();
+    cluster.time.runUntil(() -> server.lastInventoryResponse.getDeletionsCount() > 0);
+    assertLease(300, 1_000);
+  }
+
+  @Test
   void deletionsEndWithTheirApplication() {
     deleteShuffles(applicationId, 100);
     assertThat(readState().getDeletionCount()).isEqualTo(100);
@@ -206,12 +221,12 @@ class ApplicationsTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void crashAndReturnOfAServerChangeNeitherQuotaNorUsage(boolean reportsCopies) {
-    ApplicationUsage.Builder initial = newUsage(applicationId).setStoredBytes(450);
-    ApplicationUsage.Builder repaired = newUsage(applicationId).setStoredBytes(600);
-    if (reportsCopies) {
-      initial.setCopiedBytes(0);
-      repaired.setCopiedBytes(150);
-    }
+    ApplicationUsage.Builder initial =
+        reportsCopies ? newWrites(450) : newUsage(applicationId).setStoredBytes(450);
+    ApplicationUsage.Builder repaired =
+        reportsCopies
+            ? newUsage(newShuffle(0, 450, 150, 0))
+            : newUsage(applicationId).setStoredBytes(600);
     cluster.addServer();
     cluster.addServer();
     cluster.servers.forEach(holder -> reportUsage(holder, initial));
@@ -231,7 +246,9 @@ class ApplicationsTest {
     assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
 
     reportUsage(crashedServer);
-    reportUsage(crashedServer, newUsage(applicationId).setStoredBytes(201));
+    reportUsage(
+        crashedServer,
+        reportsCopies ? newWrites(201) : newUsage(applicationId).setStoredBytes(201));
     assertLease(2_001, 2_000);
     assertThat(server.lastInventoryResponse.getQuotaExcessesList())
         .extracting(
@@ -241,7 +258,7 @@ class ApplicationsTest {
 
   @Test
   void serverThatReturnsFromTheDeadStillCounts() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(1_001).setCopiedBytes(0));
+    reportUsage(server, newWrites(1_001));
     server.silent = true;
     cluster.runSeconds(15);
     assertLease(0, 1_000);
@@ -254,13 +271,17 @@ class ApplicationsTest {
   @Test
   void addedCopyDoesNotCountAlsoAfterItsServerHasRestarted() {
     FakeServer otherServer = cluster.servers.get(1);
-    reportUsage(server, newUsage(applicationId).setStoredBytes(900));
-    reportUsage(otherServer, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
+    reportUsage(server, newWrites(900));
+    reportUsage(otherServer, newCopies(450));
     assertLease(900, 1_000);
 
     otherServer.terminate();
-    reportUsage(otherServer, newUsage(applicationId).setStoredBytes(500));
+    reportUsage(otherServer, newUsage(newShuffle(0, 50, 0, 450)));
     otherServer.start();
+    cluster.runSeconds(3);
+    assertLease(950, 1_000);
+
+    cluster.failOver();
     cluster.runSeconds(3);
     assertLease(950, 1_000);
   }
@@ -269,15 +290,10 @@ class ApplicationsTest {
   void copiesFromBeforeARestartExemptNoLaterWrites() {
     reportUsage(server, newCopies(450));
     server.terminate();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
     server.start();
     cluster.runSeconds(3);
-    reportUsage(
-        server,
-        newCopies(0)
-            .setStoredBytes(900)
-            .setPushedBytes(900)
-            .addShuffles(ShuffleUsage.newBuilder().setDeletedBelowAttemptId(1)));
+    reportUsage(server, newUsage(newShuffle(0, 900, 0, 0).setDeletedBelowAttemptId(1)));
 
     assertLease(900, 1_000);
   }
@@ -300,12 +316,10 @@ class ApplicationsTest {
 
   @Test
   void diskThatReturnsAfterItsRepairDoesNotCountTwice() {
-    ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
-    reportUsage(server, usage.setStoredBytes(900));
-    reportUsage(server, usage.setStoredBytes(450));
-    reportUsage(
-        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
-    reportUsage(server, usage.setStoredBytes(900));
+    reportUsage(server, newWrites(900));
+    reportUsage(server, newWrites(450));
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    reportUsage(server, newUsage(newShuffle(0, 450, 0, 450)));
 
     assertLease(900, 1_000);
   }
@@ -313,38 +327,33 @@ class ApplicationsTest {
   @Test
   void bytesOfARemovedServerMakeNoLaterCopyCount() {
     FakeServer addedServer = cluster.addServer();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
-    cluster.call(
-        leader ->
-            leader.serverAdministration.removeServer(
-                RemoveServerRequest.newBuilder().setServer(server.name).setForce(true).build()));
+    reportUsage(server, newWrites(450));
+    removeServer(server);
     renewLease(applicationId, newDeletion(0, 1));
-    reportUsage(addedServer, newUsage(applicationId).setStoredBytes(900).setCopiedBytes(0));
+    reportUsage(addedServer, newUsage(newShuffle(0, 900, 0, 0).setDeletedBelowAttemptId(1)));
     reportUsage(
-        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
+        cluster.servers.get(1), newUsage(newShuffle(0, 0, 450, 0).setDeletedBelowAttemptId(1)));
 
     assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(900);
   }
 
   @Test
   void writesToAServerThatHasLostADiskCount() {
-    ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
-    reportUsage(server, usage.setStoredBytes(900));
-    reportUsage(server, usage.setStoredBytes(450));
+    reportUsage(server, newWrites(900));
+    reportUsage(server, newWrites(450));
     reportUsage(cluster.servers.get(1), newCopies(450));
-    reportUsage(server, usage.setStoredBytes(550).setPushedBytes(100));
+    reportUsage(server, newWrites(550));
 
     assertLease(1_000, 1_000);
   }
 
   @Test
   void onlyDiskOfAnApplicationThatReturnsWithARestartDoesNotCountTwice() {
-    ApplicationUsage.Builder usage = newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0);
-    reportUsage(server, usage);
+    reportUsage(server, newWrites(450));
     reportUsage(server);
     reportUsage(cluster.servers.get(1), newCopies(450));
     server.terminate();
-    reportUsage(server, usage);
+    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
     server.start();
     cluster.runSeconds(3);
 
@@ -354,7 +363,7 @@ class ApplicationsTest {
   @Test
   void replacingCopiesCountUntilTheyAreDeletedAndSurplusOnesNever() {
     FakeServer holder = cluster.addServer();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    reportUsage(server, newWrites(450));
     server.crash();
     cluster.runSeconds(15);
     reportUsage(holder, newCopies(450));
@@ -364,15 +373,14 @@ class ApplicationsTest {
     assertLease(450, 1_500);
 
     renewLease(applicationId, newDeletion(0, 1));
-    reportUsage(
-        holder, newCopies(0).addShuffles(ShuffleUsage.newBuilder().setDeletedBelowAttemptId(1)));
+    reportUsage(holder, newUsage(newShuffle(0, 0, 0, 0).setDeletedBelowAttemptId(1)));
     assertLease(0, 1_500);
   }
 
   @Test
   void earlierSurplusDoesNotReplaceADeadServersDeletedBlocks() {
     cluster.addServer();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    reportUsage(server, newWrites(450));
     reportUsage(cluster.servers.get(1), newCopies(200));
     server.crash();
     cluster.runSeconds(15);
@@ -385,7 +393,7 @@ class ApplicationsTest {
   @Test
   void deletionDuringARepairDoesNotExemptItsLaterCopies() {
     FakeServer holder = cluster.addServer();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
+    reportUsage(server, newWrites(450));
     holder.underReplicatedBytes = 450;
     server.crash();
     cluster.runSeconds(15);
@@ -402,8 +410,9 @@ class ApplicationsTest {
   @ValueSource(ints = {0, 200})
   void deletedBlocksThatADeadServerHasLostMakeNoCopyCount(int remainingBytes) {
     FakeServer holder = cluster.addServer();
-    ApplicationUsage.Builder usage = newUsage(applicationId).setCopiedBytes(0);
-    reportUsage(server, usage.setStoredBytes(450));
+    reportUsage(
+        server,
+        newUsage(newShuffle(0, remainingBytes, 0, 0), newShuffle(1, 450 - remainingBytes, 0, 0)));
     reportUsage(cluster.servers.get(1), newCopies(100));
     server.crash();
     cluster.runSeconds(15);
@@ -411,7 +420,7 @@ class ApplicationsTest {
     renewLease(applicationId, newDeletion(1, 1));
     reportUsage(server);
     if (remainingBytes > 0) {
-      reportUsage(server, usage.setStoredBytes(remainingBytes));
+      reportUsage(server, newUsage(newShuffle(0, 0, 0, remainingBytes)));
     }
     server.start();
     cluster.runSeconds(3);
@@ -420,14 +429,10 @@ class ApplicationsTest {
   }
 
   @Test
-  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
   void copyOfARemovedServersBlocksCountsUnderANewLeader() {
     cluster.addServer();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450).setCopiedBytes(0));
-    cluster.call(
-        leader ->
-            leader.serverAdministration.removeServer(
-                RemoveServerRequest.newBuilder().setServer(server.name).setForce(true).build()));
+    reportUsage(server, newWrites(450));
+    removeServer(server);
     reportUsage(cluster.servers.get(1), newCopies(450));
     cluster.failOver();
     cluster.runSeconds(3);
@@ -437,7 +442,7 @@ class ApplicationsTest {
 
   @Test
   void newLeaderCountsNoCopyIfNoServerIsAbsent() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(900).setCopiedBytes(0));
+    reportUsage(server, newWrites(900));
     reportUsage(cluster.servers.get(1), newCopies(450));
     cluster.failOver();
     cluster.runSeconds(3);
@@ -447,28 +452,68 @@ class ApplicationsTest {
 
   @Test
   void deletionMakesNoAddedCopyCount() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(900));
-    reportUsage(
-        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(450).setCopiedBytes(450));
-    reportUsage(
-        server,
-        newUsage(applicationId)
-            .setStoredBytes(600)
-            .addShuffles(ShuffleUsage.newBuilder().setDeletedBelowAttemptId(1)));
+    reportUsage(server, newWrites(900));
+    reportUsage(cluster.servers.get(1), newCopies(450));
+    reportUsage(server, newUsage(newShuffle(0, 600, 0, 0).setDeletedBelowAttemptId(1)));
 
     assertLease(600, 1_000);
   }
 
   @Test
   void copyOfBlocksThatACrashLostCounts() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(900));
+    reportUsage(server, newWrites(900));
     server.crash();
     reportUsage(server);
     server.start();
-    reportUsage(
-        cluster.servers.get(1), newUsage(applicationId).setStoredBytes(900).setCopiedBytes(900));
+    reportUsage(cluster.servers.get(1), newCopies(900));
 
     assertLease(900, 1_000);
+  }
+
+  @Test
+  void serverThatDiesBeforeItAppliesADeletionMakesNoLaterCopyCount() {
+    cluster.addServer();
+    reportUsage(server, newWrites(450));
+    server.crash();
+    renewLease(applicationId, newDeletion(0, 1));
+    cluster.runSeconds(15);
+    reportUsage(
+        cluster.servers.get(1), newUsage(newShuffle(0, 100, 100, 0).setDeletedBelowAttemptId(1)));
+
+    assertLease(100, 1_500);
+  }
+
+  @Test
+  void blocksOfAnUpgradedServerCountInARepairedShuffle() {
+    reportUsage(server, newUsage(applicationId).setStoredBytes(450));
+    reportUsage(cluster.servers.get(1), newUsage(newShuffle(0, 450, 200, 0)));
+    assertLease(900, 1_000);
+    server.terminate();
+    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
+    server.start();
+    cluster.runSeconds(3);
+
+    assertLease(900, 1_000);
+  }
+
+  @Test
+  void logHasTheSizesOfABoundedNumberOfRepairedShufflesUntilTheirDeletion() {
+    reportUsage(server, newWrites(1));
+    assertThat(countRepairedShuffles()).isZero();
+
+    reportUsage(
+        server,
+        newUsage(
+            IntStream.range(0, 10_500)
+                .mapToObj(id -> newShuffle(id, 1, 1, 0))
+                .toArray(ShuffleUsage.Builder[]::new)));
+    assertLease(10_500, 1_000);
+    assertThat(countRepairedShuffles()).isEqualTo(10_000);
+
+    removeServer(server);
+    deleteShuffles(applicationId, 10_500);
+    cluster.runSeconds(3);
+    assertThat(countRepairedShuffles()).isZero();
   }
 
   @Test
@@ -477,10 +522,7 @@ class ApplicationsTest {
     cluster.runSeconds(3);
     assertLease(0, 1_000);
 
-    cluster.call(
-        leader ->
-            leader.serverAdministration.removeServer(
-                RemoveServerRequest.newBuilder().setServer(server.name).setForce(true).build()));
+    removeServer(server);
     cluster.runSeconds(1);
     assertLease(0, 500);
   }
@@ -514,9 +556,7 @@ class ApplicationsTest {
     }
     reportUsage(
         server,
-        issuedIds.stream()
-            .map(ApplicationsTest::newUsage)
-            .toArray(ApplicationUsage.Builder[]::new));
+        issuedIds.stream().map(id -> newUsage(id)).toArray(ApplicationUsage.Builder[]::new));
 
     assertThat(issuedIds).isSorted().doesNotHaveDuplicates();
     assertThat(server.lastInventoryResponse.getEndedApplicationIdsList()).isEmpty();
@@ -610,8 +650,40 @@ class ApplicationsTest {
         .build();
   }
 
+  private void removeServer(FakeServer removed) {
+    cluster.call(
+        leader ->
+            leader.serverAdministration.removeServer(
+                RemoveServerRequest.newBuilder().setServer(removed.name).setForce(true).build()));
+  }
+
+  private int countRepairedShuffles() {
+    return readState().getApplications().iterator().next().getRepairedShufflesCount();
+  }
+
+  private static ShuffleUsage.Builder newShuffle(
+      int shuffleId, long pushedBytes, long copiedBytes, long recoveredBytes) {
+    return ShuffleUsage.newBuilder()
+        .setShuffleId(shuffleId)
+        .setStoredBytes(pushedBytes + copiedBytes + recoveredBytes)
+        .setPushedBytes(pushedBytes)
+        .setCopiedBytes(copiedBytes);
+  }
+
+  private ApplicationUsage.Builder newWrites(long byteCount) {
+    return newUsage(newShuffle(0, byteCount, 0, 0));
+  }
+
   private ApplicationUsage.Builder newCopies(long byteCount) {
-    return newUsage(applicationId).setStoredBytes(byteCount).setCopiedBytes(byteCount);
+    return newUsage(newShuffle(0, 0, byteCount, 0));
+  }
+
+  private ApplicationUsage.Builder newUsage(ShuffleUsage.Builder... shuffles) {
+    ApplicationUsage.Builder usage = newUsage(applicationId);
+    for (ShuffleUsage.Builder shuffle : shuffles) {
+      usage.addShuffles(shuffle).setStoredBytes(usage.getStoredBytes() + shuffle.getStoredBytes());
+    }
+    return usage;
   }
 
   private static ApplicationUsage.Builder newUsage(long id) {

@@ -105,12 +105,13 @@ public final class ApplicationTable {
                   stored.shuffle().applicationId(), ApplicationTable::newUsage);
           usage
               .setStoredBytes(usage.getStoredBytes() + stored.storedBytes())
-              .setCopiedBytes(usage.getCopiedBytes() + origin.copiedBytes())
-              .setPushedBytes(usage.getPushedBytes() + origin.pushedBytes())
               .addShuffles(
                   ShuffleUsage.newBuilder()
                       .setShuffleId(stored.shuffle().shuffleId())
-                      .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
+                      .setDeletedBelowAttemptId(stored.deletedBelowAttemptId())
+                      .setStoredBytes(stored.storedBytes())
+                      .setCopiedBytes(origin.copiedBytes())
+                      .setPushedBytes(origin.pushedBytes()));
         });
     Inventory.Builder inventory = Inventory.newBuilder().setDeletionCursor(deletions.getCursor());
     usageById.values().forEach(inventory::addApplications);

@@ -43,6 +43,7 @@ final class ControlLoad implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlLoad.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
   private static final int THREAD_COUNT = 4;
+  private static final long SHUFFLE_BYTES = 1L << 28;
   private static final int SHUFFLES_PER_APPLICATION = 2;
 
   /**
@@ -163,10 +164,16 @@ final class ControlLoad implements AutoCloseable {
             inventory
                 .addApplicationsBuilder()
                 .setApplicationId(application.getId())
-                .setStoredBytes(1L << 30)
+                .setStoredBytes(SHUFFLES_PER_APPLICATION * SHUFFLE_BYTES)
                 .setActive(true);
         IntStream.range(0, SHUFFLES_PER_APPLICATION)
-            .forEach(id -> usage.addShuffles(ShuffleUsage.newBuilder().setShuffleId(id)));
+            .forEach(
+                id ->
+                    usage.addShuffles(
+                        ShuffleUsage.newBuilder()
+                            .setShuffleId(id)
+                            .setStoredBytes(SHUFFLE_BYTES)
+                            .setPushedBytes(SHUFFLE_BYTES)));
       }
     }
     return inventory.build();
