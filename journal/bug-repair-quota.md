@@ -15,6 +15,8 @@ Servers of 0.2.0 report neither sizes for each shuffle nor copies, so their appl
 **Measured.** In `random-quota-elections.py` and `random-quota.py`, three runs of four minutes with random faults, deletions and elections, the usage equalled the written bytes to two decimals in all 75 checks.
 `usageEqualsTheWrittenBytesThroughFaultsDeletionsAndElections` failed for all four of its seeds before, once with a usage that was too high. It now passed for 150.
 
+A tester (a model) also found that a report could list a copy before its mark, so that 2 MB counted as written. A lock now keeps appends out of the listing (`listingDuringAnAppendHasItsOrigin`).
+
 **No rule on sizes is exact.** Let three running servers store `x` bytes each, of which the third's are copies. Either clients wrote `x` bytes twice and the third copy is surplus, or they wrote more, and the third server
 has replaced a lost holder of some. If that holder's last report did not reach the log, a new leader sees the same sizes for `2x` and for `3x` written bytes. Likewise, a lost server cannot say how much of its share
 a deletion of some attempts has covered. The leader takes the lower figure, so that no job fails. Only a comparison of the holders' block indexes would tell, after each such event and for every group.
@@ -24,4 +26,4 @@ a deletion of some attempts has covered. The leader takes the lower figure, so t
 Its reports now have sizes for each shuffle, with the same expected figures.
 
 **Cost.** Five additive fields. The leader keeps about 45 bytes for each pair of shuffle and server, for up to 10,000 shuffles of an application.
-After a loss, it rewrites the record of each affected application, at most once in a report interval.
+After a loss, it rewrites the record of each affected application, at most once in a report interval. Each push takes a shared lock.

@@ -116,8 +116,9 @@ final class ShuffleAccounts {
     if (continuity == Continuity.FIRST) {
       growthBytes = account.inherited ? 0 : holding.storedBytes - usage.getCopiedBytes();
     } else if (account.repaired) {
-      boolean continued = previous != null && continuity == Continuity.SAME_PROCESS;
-      growthBytes = Math.max(0, holding.pushedBytes - (continued ? previous.pushedBytes : 0));
+      long countedBytes =
+          previous == null || continuity == Continuity.RESTARTED ? 0 : previous.pushedBytes;
+      growthBytes = Math.max(0, holding.pushedBytes - countedBytes);
     }
     addBytes(account, holding.storedBytes, holding.pushedBytes, 0);
     setWrittenBytes(holding.shuffleId, account, deleted ? 0 : account.writtenBytes + growthBytes);

@@ -328,8 +328,7 @@ public final class PushService {
         throw phase.acceptsPushes() ? newNoCreditException(byteCount) : phase.newRejection();
       }
       try {
-        return store.append(
-            applicationId, slices, payload.nioBuffer(), call.getRequest().getSync());
+        return applications.appendPush(call, slices, payload.nioBuffer());
       } catch (IllegalArgumentException e) {
         counters.add(Counter.CORRUPT_PUSHES, 1);
         throw new RpcException(ErrorCode.ERROR_CODE_CORRUPT_BLOCK, String.valueOf(e.getMessage()));
@@ -354,13 +353,6 @@ public final class PushService {
             call.getRequest().getSync() && slice.placement().durability() == Durability.REPLICATED;
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
-        if (call.getRequest().getRepair() && !ApplicationTable.isFromApplication(call)) {
-          applications.addCopiedBytes(
-              new ShuffleKey(applicationId, slice.placement().shuffleId()), slice.byteCount());
-        } else {
-          applications.addPushedBytes(
-              new ShuffleKey(applicationId, slice.placement().shuffleId()), slice.byteCount());
-        }
         PushSlice header = call.getRequest().getSlices(index);
         long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, header);
         response.setMapVersion(Math.max(mapVersion, response.getMapVersion()));

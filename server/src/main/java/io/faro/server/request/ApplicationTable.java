@@ -1,7 +1,9 @@
 package io.faro.server.request;
 
 import io.faro.core.ShuffleKey;
+import io.faro.storage.AppendResult;
 import io.faro.storage.BlockStore;
+import io.faro.storage.PayloadSlice;
 import io.faro.transport.Display;
 import io.faro.transport.WaitSum;
 import io.faro.transport.auth.Role;
@@ -9,14 +11,17 @@ import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
+import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.ShuffleUsage;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.RpcException;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -78,16 +83,24 @@ public final class ApplicationTable {
     }
   }
 
-  /**
-   * Records bytes that a repair has stored, which must not put their application over its quota.
-   */
-  public void addCopiedBytes(ShuffleKey shuffle, long byteCount) {
-    origins.addBytes(shuffle, new ByteOrigins.Origin(byteCount, 0));
-  }
-
-  /** Records bytes that a client has written. Any other growth is a disk that has returned. */
-  public void addPushedBytes(ShuffleKey shuffle, long byteCount) {
-    origins.addBytes(shuffle, new ByteOrigins.Origin(0, byteCount));
+  /** Stores a push, and records whether repair has sent it, whose surplus the quota exempts. */
+  public AppendResult appendPush(
+      Call<PushRequest, ?> call, List<PayloadSlice> slices, ByteBuffer payload) {
+    PushRequest request = call.getRequest();
+    boolean copied = request.getRepair() && !isFromApplication(call);
+    return origins.runAppend(
+        () -> {
+          AppendResult result =
+              store.append(request.getApplicationId(), slices, payload, request.getSync());
+          for (int index = 0; index < slices.size(); index++) {
+            PayloadSlice slice = slices.get(index);
+            long byteCount = result.slices().get(index).deleted() ? 0 : slice.byteCount();
+            origins.addBytes(
+                new ShuffleKey(request.getApplicationId(), slice.placement().shuffleId()),
+                new ByteOrigins.Origin(copied ? byteCount : 0, copied ? 0 : byteCount));
+          }
+          return result;
+        });
   }
 
   /** Returns what the store holds, and the activity since the previous inventory. */

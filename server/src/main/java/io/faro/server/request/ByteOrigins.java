@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 
@@ -30,6 +32,21 @@ final class ByteOrigins {
   private final Map<ShuffleKey, Origin> recentByShuffle = new ConcurrentHashMap<>();
   private Map<ShuffleKey, Entry> listedByShuffle = Map.of();
 
+  /** Appends share it, and a listing excludes them. */
+  private final ReadWriteLock appendLock = new ReentrantReadWriteLock();
+
+  /**
+   * Runs {@code append}, which stores bytes and adds their origin. A listing has both or neither.
+   */
+  <T> T runAppend(Supplier<T> append) {
+    appendLock.readLock().lock();
+    try {
+      return append.get();
+    } finally {
+      appendLock.readLock().unlock();
+    }
+  }
+
   void addBytes(ShuffleKey shuffle, Origin origin) {
     recentByShuffle.merge(shuffle, origin, Origin::add);
   }
@@ -37,13 +54,18 @@ final class ByteOrigins {
   /** Passes each shuffle of {@code listing} to {@code consumer}, and forgets deleted bytes. */
   void listShuffles(
       Supplier<List<StoredShuffle>> listing, BiConsumer<StoredShuffle, Origin> consumer) {
-    // Taken before the listing, which so includes them unless they were deleted.
-    Map<ShuffleKey, Origin> takenByShuffle = new HashMap<>();
-    for (ShuffleKey shuffle : List.copyOf(recentByShuffle.keySet())) {
-      takenByShuffle.put(shuffle, recentByShuffle.remove(shuffle));
+    Map<ShuffleKey, Origin> takenByShuffle;
+    List<StoredShuffle> shuffles;
+    appendLock.writeLock().lock();
+    try {
+      takenByShuffle = new HashMap<>(recentByShuffle);
+      recentByShuffle.clear();
+      shuffles = listing.get();
+    } finally {
+      appendLock.writeLock().unlock();
     }
     Map<ShuffleKey, Entry> entriesByShuffle = new HashMap<>();
-    for (StoredShuffle stored : listing.get()) {
+    for (StoredShuffle stored : shuffles) {
       Entry entry =
           updateEntry(
               listedByShuffle.getOrDefault(stored.shuffle(), new Entry(stored, Origin.NONE, 0)),

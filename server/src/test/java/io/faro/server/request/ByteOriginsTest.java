@@ -7,6 +7,8 @@ import io.faro.server.request.ByteOrigins.Origin;
 import io.faro.storage.StoredShuffle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class ByteOriginsTest {
@@ -33,6 +35,23 @@ class ByteOriginsTest {
 
     assertThat(listOrigins(150, 1)).containsExactly(new Origin(40, 110));
     assertThat(listOrigins(70, 2)).containsExactly(new Origin(0, 70));
+  }
+
+  @Test
+  void listingDuringAnAppendHasItsOrigin() throws Exception {
+    FutureTask<List<Origin>> listing = new FutureTask<>(() -> listOrigins(40, 0));
+    Thread thread = new Thread(listing);
+    origins.runAppend(
+        () -> {
+          thread.start();
+          while (!listing.isDone() && thread.getState() != Thread.State.WAITING) {
+            LockSupport.parkNanos(1_000_000);
+          }
+          origins.addBytes(SHUFFLE, new Origin(40, 0));
+          return true;
+        });
+
+    assertThat(listing.get()).containsExactly(new Origin(40, 0));
   }
 
   private List<Origin> listOrigins(long storedBytes, long deletedBelowAttemptId) {
