@@ -59,7 +59,12 @@ class BufferHandoffTest extends StoreFixture {
     handOverAndExit();
     open();
     ShuffleKey other = new ShuffleKey(8, 0);
-    List<Block> otherBlocks = appendAttempts(other, 0, 300);
+    List<Block> otherBlocks = new ArrayList<>();
+    // A backlog of flushes would hold further pages, by an amount that depends on the scheduler.
+    for (int attemptId = 0; attemptId < 300; attemptId += 2) {
+      otherBlocks.addAll(appendAttempts(other, attemptId, 2));
+      store.flushAll().join();
+    }
 
     assertBlocks(readAll(SHUFFLE), expected);
     assertBlocks(readAll(other), otherBlocks);
