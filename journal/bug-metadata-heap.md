@@ -28,4 +28,4 @@ applies deletions. The first scan that fits accounts for every change of the map
 **Tests.** `HeapBudgetTest`, `CheckpointTest`, `FullHeapIT`. A checkpoint of 1.18 GB and 12 million runs was written and read once outside the tests.
 
 **Cost.** With the default heap an application has at most 2.7 million runs on a server. The charges are estimates from the objects' layout.
-A server that has inherited over 3.6 million groups, with that heap, repairs nothing and holds back upgrades until some are deleted.
+A server that has inherited over 3.6 million groups, with that heap, holds back upgrades until some are deleted. It first repaired nothing, and [now repairs the smaller applications](bug-full-heap-stops-all-repair.md).

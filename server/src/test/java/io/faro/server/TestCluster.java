@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -56,6 +57,7 @@ final class TestCluster implements AutoCloseable {
 
   private final Path rootDirectory;
   private final Map<Integer, Node> nodes = new HashMap<>();
+  private OptionalLong metadataBytes = OptionalLong.empty();
 
   TestCluster(Path rootDirectory) throws IOException {
     this.rootDirectory = rootDirectory;
@@ -100,7 +102,7 @@ final class TestCluster implements AutoCloseable {
             Integer.toString(serverId),
             new Address("127.0.0.1", 0),
             List.of(coordinator.getAddress()),
-            StorageSettings.of(List.of(directory), BUFFER_BYTES));
+            newStorageSettings(directory));
     Platform nodePlatform = new SystemPlatform();
     directory.toFile().mkdirs();
     ControlledFiles files = new ControlledFiles();
@@ -109,6 +111,16 @@ final class TestCluster implements AutoCloseable {
     nodes.put(serverId, new Node(server, nodePlatform, files));
     server.getReadyFuture().orTimeout(1, TimeUnit.MINUTES).join();
     return server;
+  }
+
+  /** Sets the heap budget of the servers that start from now on. */
+  void setMetadataBytes(long byteCount) {
+    metadataBytes = OptionalLong.of(byteCount);
+  }
+
+  private StorageSettings newStorageSettings(Path directory) {
+    StorageSettings defaults = StorageSettings.of(List.of(directory), BUFFER_BYTES);
+    return defaults.withMetadataBytes(metadataBytes.orElse(defaults.metadataBytes()));
   }
 
   /** Performs a planned stop. */

@@ -4,6 +4,7 @@ import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
 import io.faro.storage.format.Formats;
 import io.netty.buffer.ByteBuf;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
@@ -150,6 +151,9 @@ public interface BlockStore extends AutoCloseable {
   /** Returns each group with blocks. */
   List<StoredGroup> listGroups();
 
+  /** Returns the groups of the applications that have fewest, as many as fit in a full heap. */
+  List<StoredGroup> listGroupsOfSmallApplications();
+
   /** Clears the single-copy mark, unless it was set again after {@code group} was listed. */
   void clearSingleCopy(StoredGroup group);
 
@@ -186,7 +190,13 @@ public interface BlockStore extends AutoCloseable {
 
   List<DiskMount> listMounts();
 
-  /** Starts moving a disk's data to the other disks. Completes when the order is durable. */
+  /** Throws unless {@code directory} is in use and its path still leads to its disk. Blocks. */
+  void checkMounted(Path directory) throws IOException;
+
+  /**
+   * Starts moving a disk's data to the other disks. Completes when the order is durable. Fails
+   * between {@link #stop} and {@link #resume}, when no data is moved.
+   */
   CompletableFuture<Void> drainDisk(Path directory);
 
   /** Gives up the uncached blocks of a missing, failed, hung or draining disk, and unlocks it. */

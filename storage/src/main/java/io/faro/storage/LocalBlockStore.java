@@ -11,6 +11,7 @@ import io.faro.core.runtime.Platform;
 import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Run;
+import io.faro.storage.catalog.SegmentLengthCheck;
 import io.faro.storage.catalog.SegmentTable;
 import io.faro.storage.catalog.Shuffle;
 import io.faro.storage.context.StorageFutures;
@@ -31,9 +32,11 @@ import io.faro.storage.write.Compactor;
 import io.faro.storage.write.Flusher;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +67,8 @@ public final class LocalBlockStore implements BlockStore {
     lock = context.lock;
     buffer = new RunBuffer(context);
     SegmentTable segments = new SegmentTable(context);
-    disks = new DiskSet(context, files);
+    disks =
+        new DiskSet(context, files, disk -> SegmentLengthCheck.checkDisk(context, segments, disk));
     BatchWriter writer = new BatchWriter(context, buffer, disks, segments);
     flusher = new Flusher(context, buffer, disks, writer);
     catalog = new Catalog(context, this::releaseRun);
@@ -263,6 +267,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public List<StoredGroup> listGroupsOfSmallApplications() {
+    return lock.call(catalog::listGroupsOfSmallApplications);
+  }
+
+  @Override
   public void clearSingleCopy(StoredGroup group) {
     lock.run(() -> catalog.clearSingleCopy(group));
   }
@@ -315,8 +324,15 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public void checkMounted(Path directory) throws IOException {
+    lock.call(() -> Optional.ofNullable(disks.find(directory)).filter(disk -> disk.attached))
+        .orElseThrow(() -> new IOException("data directory " + directory + " is not in use"))
+        .checkMounted();
+  }
+
+  @Override
   public CompletableFuture<Void> drainDisk(Path directory) {
-    return callAsync(() -> disks.drain(directory.toAbsolutePath().normalize()));
+    return callAsync(() -> diskChanges.drainDisk(directory.toAbsolutePath().normalize()));
   }
 
   @Override

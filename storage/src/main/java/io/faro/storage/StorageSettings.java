@@ -98,6 +98,22 @@ public record StorageSettings(
         Duration.ofMillis(500));
   }
 
+  public StorageSettings withMetadataBytes(long byteCount) {
+    return new StorageSettings(
+        directories,
+        bufferBytes,
+        pageBytes,
+        runBytes,
+        segmentBytes,
+        indexCacheBytes,
+        maxDirtyAge,
+        maxFlushDuration,
+        checkpointInterval,
+        diskTimeout,
+        maintenanceInterval,
+        byteCount);
+  }
+
   private static long clamp(long value, long min, long max) {
     return Math.max(min, Math.min(max, value));
   }

@@ -116,6 +116,23 @@ class DiskFailureTest extends StoreFixture {
   }
 
   @Test
+  void failsAFetchAtOnceIfAReadHasAlreadyStalled() {
+    open();
+    appendAttempts(SHUFFLE, 0, 100);
+    restart();
+    BlockIndex entries = locate(SHUFFLE).entries();
+    files.setFault(firstDisk, Fault.HUNG);
+    files.setFault(secondDisk, Fault.HUNG);
+    ReadControl failOnStall = new ReadControl(true, false, () -> false);
+    assertThatThrownBy(() -> store.fetch(SHUFFLE, entries, failOnStall).join())
+        .hasMessageContaining("stalled read");
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(store.fetch(SHUFFLE, entries, failOnStall)).isCompletedExceptionally();
+    }
+  }
+
+  @Test
   void listingIsIncompleteUntilAMissingDiskIsDiscarded() {
     open();
     appendAttempts(SHUFFLE, 0, 100);

@@ -36,6 +36,22 @@ class DiskReplacementTest extends StoreFixture {
   }
 
   @Test
+  void refusesADrainThatAStoppedStoreWouldNotPerform() {
+    open();
+    List<Block> expected = appendAttempts(SHUFFLE, 0, 50);
+    store.stop(5).join();
+
+    assertThatThrownBy(() -> store.drainDisk(firstDisk).join())
+        .hasMessageContaining("maintenance lock");
+
+    assertThat(getState(firstDisk)).isEqualTo(State.HEALTHY);
+    store.resume().join();
+    store.drainDisk(firstDisk).join();
+    waitUntil(() -> getState(firstDisk) == State.DRAINED);
+    assertBlocks(readAll(SHUFFLE), expected);
+  }
+
+  @Test
   void aCorruptIdentityFileLosesNoAddedDisk() throws IOException {
     directories = List.of(firstDisk);
     open();

@@ -7,10 +7,12 @@ import io.faro.core.block.BlockIndex;
 import io.faro.storage.FaultyFileAccess.Fault;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +58,29 @@ class DiskSchedulingTest extends StoreFixture {
     assertThat(maxRunningReadCount).hasValue(1);
     files.clearFaults();
     commit.synced().join();
+  }
+
+  @Test
+  void fourGroupCommitsShareTheDiskWithABacklogOfReads() {
+    CompletableFuture<Void> readsReleased = new CompletableFuture<>();
+    files.readObserver = readsReleased::join;
+    List<CompletableFuture<ByteBuf>> reads =
+        Stream.generate(() -> store.fetch(SHUFFLE, largeEntries)).limit(8).toList();
+    List<AppendResult> commits = new ArrayList<>();
+    try {
+      files.setFault(firstDisk, Fault.FLUSH_BLOCKED);
+      for (int shuffleId = 3; shuffleId < 8; shuffleId++) {
+        ShuffleKey shuffle = new ShuffleKey(7, shuffleId);
+        commits.add(append(shuffle, getPlacement(shuffle), smallBlocks, true));
+      }
+
+      waitUntil(() -> files.blockedCount.get() == 4);
+    } finally {
+      readsReleased.complete(null);
+      files.clearFaults();
+      reads.forEach(read -> assertBlocks(Block.decode(SHUFFLE, read.join()), largeBlocks));
+    }
+    commits.forEach(commit -> commit.synced().join());
   }
 
   @Test

@@ -115,6 +115,7 @@ public final class ClusterMapFile {
   private boolean writeContent(Path directory, ByteBuffer content) {
     Path path = directory.resolve(sync ? fileName + ".tmp" : fileName);
     try {
+      store.checkMounted(directory);
       files.delete(path);
       try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.WRITE)) {
         file.write(content, 0);

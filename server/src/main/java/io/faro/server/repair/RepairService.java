@@ -291,15 +291,15 @@ public final class RepairService implements AutoCloseable {
       return;
     }
     leaving = evacuating || self.status() == Member.Status.DECOMMISSIONING;
-    if (!tryResumeScans()) {
-      return;
-    }
+    updateSuspension();
     // The reverse of an append's order, so that the scan covers all bytes that it subtracts.
     long scannedBytes = unscannedBytes.get();
     List<RepairQueue.Key> misplacedKeys = takeMisplacedGroups();
     queue.setHasUnlistedBlocks(store.mayHaveUnlistedBlocks());
     // The remaining copy is safe from a second crash as soon as it is on disk.
-    queue.update(store.listGroups(), clusterMap, self.serverId(), leaving).stream()
+    List<StoredGroup> groups =
+        suspended ? store.listGroupsOfSmallApplications() : store.listGroups();
+    queue.update(groups, clusterMap, self.serverId(), leaving).stream()
         .map(StoredGroup::getShuffle)
         .distinct()
         .forEach(store::flush);
@@ -314,21 +314,21 @@ public final class RepairService implements AutoCloseable {
   }
 
   /**
-   * Returns false, and counts every byte as pending, while a scan would exhaust the heap. The queue
-   * keeps its accounted map, so the next scan covers every change since.
+   * While a list of all groups would exhaust the heap, scans omit the applications that have most,
+   * and every byte counts as pending. The first full scan then checks every group.
    */
-  private boolean tryResumeScans() {
+  private void updateSuspension() {
     boolean wasSuspended = suspended;
     suspended = !store.hasHeapToListGroups();
     if (suspended) {
       if (!wasSuspended) {
         LOG.error(
-            "Repair waits, because the stored groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
+            "Repair of the largest applications waits, because their groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
       }
-      publishProgress();
       scheduleScan();
+    } else if (wasSuspended) {
+      queue.forgetAccountedMap();
     }
-    return !suspended;
   }
 
   private List<RepairQueue.Key> takeMisplacedGroups() {

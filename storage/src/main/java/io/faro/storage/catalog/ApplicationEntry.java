@@ -8,4 +8,8 @@ public final class ApplicationEntry {
   final Map<Integer, Shuffle> shuffles = new TreeMap<>();
   public long dirtyBytes;
   long heapBytes;
+
+  long countGroups() {
+    return shuffles.values().stream().mapToLong(shuffle -> shuffle.groups.size()).sum();
+  }
 }

@@ -8,6 +8,7 @@ import io.faro.storage.context.StoreContext;
 import io.faro.storage.format.Checkpoint.Watermark;
 import io.faro.storage.format.RunSummary;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -176,11 +177,35 @@ public final class Catalog {
 
   public boolean hasHeapToListGroups() {
     return heapBudget.hasRoomForGroupList(
-        streamShuffles().mapToLong(shuffle -> shuffle.groups.size()).sum());
+        applications.values().stream().mapToLong(ApplicationEntry::countGroups).sum());
   }
 
   public List<StoredGroup> listGroups() {
-    return streamShuffles()
+    return collectGroups(streamShuffles());
+  }
+
+  /** Returns the groups of the applications that have fewest, as many as fit in a full heap. */
+  public List<StoredGroup> listGroupsOfSmallApplications() {
+    List<ApplicationEntry> selected = new ArrayList<>();
+    long remainingCount = heapBudget.getSmallListGroupCount();
+    for (ApplicationEntry application :
+        applications.values().stream()
+            .map(application -> Map.entry(application.countGroups(), application))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList()) {
+      remainingCount -= application.countGroups();
+      if (remainingCount < 0) {
+        break;
+      }
+      selected.add(application);
+    }
+    return collectGroups(
+        selected.stream().flatMap(application -> application.shuffles.values().stream()));
+  }
+
+  private static List<StoredGroup> collectGroups(Stream<Shuffle> shuffles) {
+    return shuffles
         .flatMap(shuffle -> shuffle.groups.values().stream())
         .map(
             group ->

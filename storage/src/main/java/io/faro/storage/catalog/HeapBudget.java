@@ -47,9 +47,13 @@ public final class HeapBudget {
    * each. That fails only after a recovery far above the budget.
    */
   boolean hasRoomForGroupList(long groupCount) {
-    long listBytes = groupCount * GROUP_BYTES;
-    return listBytes <= capacityBytes / LARGE_SHARE_DIVISOR
-        || (usedBytes + listBytes) / FULL_HEAP_MULTIPLE <= capacityBytes;
+    return groupCount <= getSmallListGroupCount()
+        || (usedBytes + groupCount * GROUP_BYTES) / FULL_HEAP_MULTIPLE <= capacityBytes;
+  }
+
+  /** Returns the number of groups whose list fits even in a nearly full heap. */
+  long getSmallListGroupCount() {
+    return capacityBytes / LARGE_SHARE_DIVISOR / GROUP_BYTES;
   }
 
   /** Throws unless an application that holds {@code heldBytes} may take {@code addedBytes}. */

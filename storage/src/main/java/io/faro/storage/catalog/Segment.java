@@ -40,6 +40,9 @@ public final class Segment {
   /** Recovery could not list the runs after {@link #length}. */
   private boolean unscanned;
 
+  /** A {@link SegmentLengthCheck} has found the file shorter than {@link #length}. */
+  private boolean truncated;
+
   /** The maintenance ticks for which the segment has been mostly dead. */
   private long mostlyDeadTickCount;
 
@@ -105,6 +108,14 @@ public final class Segment {
   void addDamagedRuns(int runCount) {
     damagedRunCount += runCount;
     disk.damagedRunCount += runCount;
+  }
+
+  boolean isTruncated() {
+    return truncated;
+  }
+
+  void setTruncated(boolean truncated) {
+    this.truncated = truncated;
   }
 
   public boolean isUnscanned() {

@@ -33,14 +33,16 @@ public final class Disk {
 
   public static final int TICKS_PER_PROBE = 20;
 
-  /** A read is stalled after this many maintenance intervals, which is 2 s by default. */
-  private static final int READ_STALL_TICKS = 4;
-
   /** A disk is stalled after this part of its timeout, which is also 2 s by default. */
   private static final int STALL_TIMEOUT_DIVISOR = 10;
 
   /** A disk is suspected of a hang after this part of its timeout, which is 4 s by default. */
   private static final int SUSPICION_TIMEOUT_DIVISOR = 5;
+
+  /** Records the runs that a disk's files no longer have. Blocks; call it with no lock held. */
+  public interface ContentCheck {
+    void checkDisk(Disk disk) throws IOException;
+  }
 
   public final Path directory;
   public final DiskIo io;
@@ -80,6 +82,7 @@ public final class Disk {
 
   private final StoreContext context;
   private final FileAccess files;
+  private final ContentCheck contentCheck;
   private volatile Path mountPoint;
   private volatile boolean failed;
 
@@ -98,9 +101,10 @@ public final class Disk {
   /** Whether repair may have overlooked blocks during the current failure. */
   private boolean recheckDue;
 
-  Disk(StoreContext context, FileAccess files, Path directory) {
+  Disk(StoreContext context, FileAccess files, ContentCheck contentCheck, Path directory) {
     this.context = context;
     this.files = files;
+    this.contentCheck = contentCheck;
     this.directory = directory;
     this.mountPoint = directory;
     // The time of a small batch is that of its sync, which says little about bandwidth.
@@ -246,7 +250,7 @@ public final class Disk {
     stalled = ageTicks * STALL_TIMEOUT_DIVISOR >= timeoutTicks;
     suspected = ageTicks * SUSPICION_TIMEOUT_DIVISOR >= timeoutTicks;
     boolean timedOut = ageTicks > timeoutTicks;
-    context.lock.defer(io.detectReadStall(READ_STALL_TICKS));
+    context.lock.defer(io.detectReadStall());
     if (timedOut && !hung) {
       String reason = "has not completed an operation within " + settings.diskTimeout();
       reportFailure(reason);
@@ -275,6 +279,9 @@ public final class Disk {
     return io.submitMaintenanceTask(
             () -> {
               checkMounted();
+              if (failed) {
+                checkContent();
+              }
               if (unmounted) {
                 reopenDirectory();
               }
@@ -303,6 +310,11 @@ public final class Disk {
           markFailed(failure);
         });
     throw failure;
+  }
+
+  /** Runs the {@link ContentCheck}. Call it on the maintenance thread. */
+  public void checkContent() throws IOException {
+    contentCheck.checkDisk(this);
   }
 
   /** Stores {@code file}. If that fails, each later probe tries again. */

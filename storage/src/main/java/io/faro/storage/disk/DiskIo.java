@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskIo {
   static final int READ_THREADS = 8;
+
+  /** A read is stalled after this many maintenance intervals, which is 2 s by default. */
+  private static final int READ_STALL_TICKS = 4;
 
   /** A longer file is corrupt, and fails its checksum when it is read in part. */
   private static final int MAX_SMALL_FILE_BYTES = 1 << 20;
@@ -169,24 +173,33 @@ public final class DiskIo {
     }
   }
 
-  /** Lets {@link #detectReadStall} fail the result of {@code task} while it is pending. */
-  public synchronized void failOnReadStall(Task<?> task) {
-    if (pendingTasks.contains(task)) {
-      stallSensitiveTasks.add(task);
+  /**
+   * As {@link #submit}, for a read whose result fails when a read of this disk stalls, and at once
+   * if one has stalled already.
+   */
+  public <T> Task<T> submitUnlessStalled(Executor executor, Operation<T> work) {
+    if (hasStalledRead()) {
+      CompletableFuture<T> failed = CompletableFuture.failedFuture(newStallException());
+      return new Task<>(failed, failed);
     }
+    Task<T> task = submit(executor, work);
+    synchronized (this) {
+      if (pendingTasks.contains(task)) {
+        stallSensitiveTasks.add(task);
+      }
+    }
+    return task;
   }
 
   /**
-   * Returns an action that fails the tasks given to {@link #failOnReadStall}, if a read in progress
-   * is older than {@code maxAgeTicks}. Those that are still queued then never read the disk.
+   * Returns an action that fails the tasks of {@link #submitUnlessStalled}, if a read has stalled.
+   * Those that are still queued then never read the disk.
    */
-  synchronized Runnable detectReadStall(long maxAgeTicks) {
-    if (calls.stream().noneMatch(call -> !call.writing && tick - call.startTick > maxAgeTicks)) {
+  synchronized Runnable detectReadStall() {
+    if (!hasStalledRead()) {
       return () -> {};
     }
-    StorageException failure =
-        new StorageException(
-            "data directory " + directory + " has a stalled read", new TimeoutException());
+    StorageException failure = newStallException();
     List<Task<?>> tasks = List.copyOf(stallSensitiveTasks);
     tasks.forEach(this::removePending);
     return () -> tasks.forEach(task -> task.result.completeExceptionally(failure));
@@ -260,6 +273,24 @@ public final class DiskIo {
     }
   }
 
+  /**
+   * Returns the size of {@code path}, which is 0 if it is absent. An I/O error gives no size, and
+   * does not fail the disk, because one unreadable file would fail it again after each probe.
+   */
+  public OptionalLong findFileSize(Path path) throws IOException {
+    return call(
+        false,
+        () -> {
+          try (OpenFile file = files.open(path, Mode.READ)) {
+            return OptionalLong.of(file.getSize());
+          } catch (NoSuchFileException e) {
+            return OptionalLong.of(0);
+          } catch (IOException e) {
+            return OptionalLong.empty();
+          }
+        });
+  }
+
   /** Replaces the file {@code name} atomically and durably. */
   public void replaceFile(String name, ContentWriter writer) throws IOException {
     Path temporary = directory.resolve(name + ".tmp");
@@ -324,6 +355,18 @@ public final class DiskIo {
     } finally {
       startIdleRead();
     }
+  }
+
+  /** A disk that rejects work fails each task with the reason for that. */
+  private synchronized boolean hasStalledRead() {
+    return rejection == null
+        && calls.stream()
+            .anyMatch(call -> !call.writing && tick - call.startTick > READ_STALL_TICKS);
+  }
+
+  private StorageException newStallException() {
+    return new StorageException(
+        "data directory " + directory + " has a stalled read", new TimeoutException());
   }
 
   private void startIdleRead() {

@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class DiskSet {
   private final StoreContext context;
   private final FileAccess files;
+  private final Disk.ContentCheck contentCheck;
   private final List<Disk> disks = new ArrayList<>();
   private ServerIdentity identity = ServerIdentity.UNASSIGNED;
   private long generation;
 
-  public DiskSet(StoreContext context, FileAccess files) {
+  public DiskSet(StoreContext context, FileAccess files, Disk.ContentCheck contentCheck) {
     this.context = context;
     this.files = files;
+    this.contentCheck = contentCheck;
   }
 
   public List<Disk> getDisks() {
@@ -140,7 +142,7 @@ public final class DiskSet {
   }
 
   public Disk create(Path directory) {
-    Disk disk = new Disk(context, files, directory);
+    Disk disk = new Disk(context, files, contentCheck, directory);
     disks.add(disk);
     return disk;
   }
@@ -152,7 +154,7 @@ public final class DiskSet {
 
   /** Closes and unlocks {@code disk}, and returns the absent disk that now has its entry. */
   public Disk detach(Disk disk) {
-    Disk absent = new Disk(context, files, disk.directory);
+    Disk absent = new Disk(context, files, contentCheck, disk.directory);
     absent.id = disk.id;
     absent.added = disk.added;
     absent.recordedMountPoint = disk.recordedMountPoint;

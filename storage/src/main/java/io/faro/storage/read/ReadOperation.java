@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -239,24 +240,25 @@ final class ReadOperation {
 
   private <R> CompletableFuture<R> submitRead(
       Disk disk, boolean continuation, Step<R> step, Consumer<R> discard) {
+    Executor queue =
+        disk.io.readQueue.getExecutor(shuffle, step.runCount, step.blockBytes, continuation);
+    DiskIo.Operation<R> work =
+        () -> {
+          if (control.isCancelled().getAsBoolean()) {
+            throw new CancellationException("the read was cancelled");
+          }
+          try (SegmentFiles files = new SegmentFiles(true)) {
+            R result = step.work.apply(files);
+            if (files.hasReadError()) {
+              skippedUnavailableRun = true;
+            }
+            return result;
+          }
+        };
     DiskIo.Task<R> task =
-        disk.io.submit(
-            disk.io.readQueue.getExecutor(shuffle, step.runCount, step.blockBytes, continuation),
-            () -> {
-              if (control.isCancelled().getAsBoolean()) {
-                throw new CancellationException("the read was cancelled");
-              }
-              try (SegmentFiles files = new SegmentFiles(true)) {
-                R result = step.work.apply(files);
-                if (files.hasReadError()) {
-                  skippedUnavailableRun = true;
-                }
-                return result;
-              }
-            });
-    if (control.failOnStall()) {
-      disk.io.failOnReadStall(task);
-    }
+        control.failOnStall()
+            ? disk.io.submitUnlessStalled(queue, work)
+            : disk.io.submit(queue, work);
     return task.result()
         .whenComplete(
             (ignored, failure) -> {

@@ -80,6 +80,15 @@ public final class DiskChanges {
     return added.whenComplete((ignored, failure) -> context.lock.run(() -> adding = false));
   }
 
+  public CompletableFuture<Void> drainDisk(Path directory) {
+    if (disks.get(directory).attached && checkpointer.isStopped()) {
+      throw new StorageException(
+          "cannot drain %s now: a server moves no data under a maintenance lock or in a planned stop; repeat the command after the release or the restart"
+              .formatted(directory));
+    }
+    return disks.drain(directory);
+  }
+
   public CompletableFuture<Void> discardDisk(Path directory) {
     checkNotAdding();
     Disk disk = disks.get(directory);

@@ -10,6 +10,7 @@ import io.faro.storage.catalog.CorruptionRecorder;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.Segment;
 import io.faro.storage.catalog.SegmentFiles;
+import io.faro.storage.catalog.SegmentLengthCheck;
 import io.faro.storage.catalog.SegmentTable;
 import io.faro.storage.context.StoreContext;
 import io.faro.storage.disk.Disk;
@@ -229,6 +230,7 @@ public final class BatchWriter {
     ByteBuf staging = context.allocator.directBuffer(batch.writeBytes + ALIGNMENT);
     try (OpenFile file = segment.getDisk().io.open(segment.getFile(), Mode.BULK_WRITE);
         SegmentFiles sources = new SegmentFiles(true)) {
+      SegmentLengthCheck.checkAppendable(context, segment, file.getSize());
       ByteBuffer aligned = staging.nioBuffer(0, staging.capacity()).alignedSlice(ALIGNMENT);
       SegmentWriter writer =
           new SegmentWriter(
@@ -262,7 +264,7 @@ public final class BatchWriter {
 
   private static int getConcurrency(WriteKind kind, Disk disk, boolean stopping) {
     return disk.io.readQueue.isCongested() && !stopping
-        ? 1
+        ? kind.getCongestedConcurrency()
         : kind.getConcurrency(disk.bandwidth.getBytesPerSecond(), stopping);
   }
 

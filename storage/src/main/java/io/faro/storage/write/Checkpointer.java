@@ -62,7 +62,7 @@ public final class Checkpointer {
     this.lastStartNanos = context.platform.getNanoTime();
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return stopped;
   }
 
@@ -172,6 +172,10 @@ public final class Checkpointer {
           disk.io.submitMaintenanceTask(
               () -> {
                 disk.checkMounted();
+                // After a planned stop, the recovery or the resume checks the segments.
+                if (stoppedIncarnation == 0) {
+                  disk.checkContent();
+                }
                 disk.io.replaceFile(
                     FileNames.CHECKPOINT,
                     file -> {

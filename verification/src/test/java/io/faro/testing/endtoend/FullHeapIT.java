@@ -76,21 +76,8 @@ class FullHeapIT extends EndToEndTestBase {
 
   /** Uses the larger heap of this JVM. */
   private static void addGroups(LocalNode server, int serverId, long applicationId) {
-    StorageSettings defaults = StorageSettings.of(server.getDataDirectories(), 64 << 20);
     StorageSettings settings =
-        new StorageSettings(
-            defaults.directories(),
-            defaults.bufferBytes(),
-            defaults.pageBytes(),
-            defaults.runBytes(),
-            defaults.segmentBytes(),
-            defaults.indexCacheBytes(),
-            defaults.maxDirtyAge(),
-            defaults.maxFlushDuration(),
-            defaults.checkpointInterval(),
-            defaults.diskTimeout(),
-            defaults.maintenanceInterval(),
-            /* metadataBytes= */ 1L << 40);
+        StorageSettings.of(server.getDataDirectories(), 64 << 20).withMetadataBytes(1L << 40);
     try (SystemPlatform platform = new SystemPlatform();
         BlockStore store =
             LocalBlockStore.open(
