@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 class CreditTest extends ClusterFixture {
   @Test
   void admitsRedirectedPushesAndCreditsWhileOthersWait() {
+    cluster.disableStallDetection();
     cluster.startServers(1);
     TestClient client = cluster.connect(1);
     cluster.getFiles(1).blockSegmentWrites();

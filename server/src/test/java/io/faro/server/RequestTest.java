@@ -40,6 +40,7 @@ class RequestTest extends ClusterFixture {
 
   @BeforeEach
   void startServer() {
+    cluster.disableStallDetection();
     cluster.startServers(1);
     client = cluster.connect(1);
   }

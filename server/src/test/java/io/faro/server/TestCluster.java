@@ -58,6 +58,7 @@ final class TestCluster implements AutoCloseable {
   private final Path rootDirectory;
   private final Map<Integer, Node> nodes = new HashMap<>();
   private OptionalLong metadataBytes = OptionalLong.empty();
+  private boolean detectsStalls = true;
 
   TestCluster(Path rootDirectory) throws IOException {
     this.rootDirectory = rootDirectory;
@@ -118,9 +119,26 @@ final class TestCluster implements AutoCloseable {
     metadataBytes = OptionalLong.of(byteCount);
   }
 
+  /** Makes the servers that start from now on take a blocked disk for a slow one. */
+  void disableStallDetection() {
+    detectsStalls = false;
+  }
+
   private StorageSettings newStorageSettings(Path directory) {
     StorageSettings defaults = StorageSettings.of(List.of(directory), BUFFER_BYTES);
-    return defaults.withMetadataBytes(metadataBytes.orElse(defaults.metadataBytes()));
+    return new StorageSettings(
+        defaults.directories(),
+        defaults.bufferBytes(),
+        defaults.pageBytes(),
+        defaults.runBytes(),
+        defaults.segmentBytes(),
+        defaults.indexCacheBytes(),
+        defaults.maxDirtyAge(),
+        defaults.maxFlushDuration(),
+        defaults.checkpointInterval(),
+        detectsStalls ? defaults.diskTimeout() : Duration.ofHours(1),
+        defaults.maintenanceInterval(),
+        metadataBytes.orElse(defaults.metadataBytes()));
   }
 
   /** Performs a planned stop. */

@@ -73,6 +73,9 @@ public interface BlockStore extends AutoCloseable {
   /** Returns whether reads may be waiting for a hung disk that has not reached its timeout. */
   boolean hasSuspectedDisk();
 
+  /** Returns whether every writable disk has a stalled operation, so that no flush advances. */
+  boolean isFlushStalled();
+
   /**
    * Returns whether a missing, failed or hung disk may have blocks that locates omit. When they
    * return, it stays true until {@link Listener#onBlocksReturned} has been called.

@@ -169,6 +169,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public boolean isFlushStalled() {
+    return lock.call(disks::areAllWritableStalled);
+  }
+
+  @Override
   public boolean mayHideBlocks() {
     return lock.call(() -> disks.mayHideBlocks() || context.hasUnreportedReturn());
   }

@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Admits pushes, grants credits and appends blocks to the store. Thread-safe. */
@@ -58,6 +59,9 @@ public final class PushService {
   private final GrantCalculator grants = new GrantCalculator();
   private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
   private int admittedPushCount;
+
+  /** As of the last {@link #expireCredits}. */
+  private volatile boolean flushStalled;
 
   public PushService(
       Platform platform,
@@ -133,13 +137,22 @@ public final class PushService {
             ? Kind.REPAIR
             : request.getRedirected() ? Kind.REDIRECT : Kind.ORDINARY;
     long deadlineNanos = platform.getNanoTime() + MAX_CREDIT_WAIT.toNanos();
+    // A writer waits for a credit without a timeout, because it cannot tell a stall from a queue.
+    BooleanSupplier isStalled = () -> flushStalled && kind != Kind.REPAIR;
     CompletableFuture<Reservation> reserved =
         admission.reserve(
             request.getApplicationId(),
             request.getByteCount(),
             kind,
-            () -> session.isOpen() && platform.getNanoTime() - deadlineNanos < 0);
-    admission.serveWaiters();
+            () ->
+                session.isOpen()
+                    && !isStalled.getAsBoolean()
+                    && platform.getNanoTime() - deadlineNanos < 0);
+    if (isStalled.getAsBoolean()) {
+      admission.expireWaiters();
+    } else {
+      admission.serveWaiters();
+    }
     reserved.whenComplete(
         (reservation, failure) -> {
           if (failure == null && !session.isOpen()) {
@@ -147,10 +160,15 @@ public final class PushService {
           } else if (failure == null) {
             long creditId = credits.grant(session.getId(), reservation);
             call.respond(CreditResponse.newBuilder().setCreditId(creditId).build());
-          } else if (phase.acceptsPushes()) {
-            call.respond(CreditResponse.getDefaultInstance());
-          } else {
+          } else if (!phase.acceptsPushes()) {
             call.fail(phase.newRejection());
+          } else if (isStalled.getAsBoolean()) {
+            call.fail(
+                new RpcException(
+                    ErrorCode.ERROR_CODE_UNAVAILABLE,
+                    "its buffer is full, and every writable data directory has a stalled operation"));
+          } else {
+            call.respond(CreditResponse.getDefaultInstance());
           }
         });
   }
@@ -171,6 +189,7 @@ public final class PushService {
 
   public void expireCredits() {
     counters.add(Counter.EXPIRED_CREDITS, credits.releaseExpired());
+    flushStalled = store.isFlushStalled();
     admission.expireWaiters();
   }
 

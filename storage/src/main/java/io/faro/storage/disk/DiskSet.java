@@ -102,14 +102,17 @@ public final class DiskSet {
 
   /** Returns whether a group commit is in progress while every writable disk is stalled. */
   public boolean isSyncStalled() {
-    boolean syncing = false;
+    return areAllWritableStalled()
+        && disks.stream().anyMatch(disk -> disk.activeWrites.contains(WriteKind.SYNC));
+  }
+
+  public boolean areAllWritableStalled() {
     for (Disk disk : disks) {
       if (disk.isWritable() && !disk.isStalled()) {
         return false;
       }
-      syncing |= disk.activeWrites.contains(WriteKind.SYNC);
     }
-    return syncing;
+    return true;
   }
 
   public long getBytesPerSecond() {
