@@ -19,6 +19,22 @@ Each cell lists the runs in order. No run had a wrong answer or a failed job.
 
 Every run of 0.2.1 added more than every run of 0.2.0, and the median used 11% more CPU time. The cause was not traced. The run with 2.3 s waited longest for the host.
 
+**Is the 2.3 s a wait for a timer?** Its redirect of 1.6 s resembles the silence timeout of 1.5 s, so we looked for one. These runs had 8 cores of their own on a busy machine, which is too little for the load:
+
+| | `5005d26` | `3e94727` | A later commit, with a trace |
+|---|---|---|---|
+| Added delay, p99, s | 0.87 | 1.3 | 0.99, 0.91 |
+| Added delay, maximum, s | 2.2 | 2.5 | 2.9, 2.3 |
+| Noise, p99, s | 0.61 | 0.63 | 0.54, 0.92 |
+| Duration, s | 53 | 75 | 66, 60 |
+
+The trace logged every timeout, and each step of a slice or search that took over 0.3 s. No connection timed out. Of 1,394 such slices during the two upgrades, 26 waited for a connection to a server.
+The longest ones, of 0.67 and 0.90 s, waited for the answer of a running server until their hedge. The longest searches, of 1.0 and 1.1 s, were three or fewer rounds of slow answers.
+In `RollingRestartDelayTest`, where work takes almost no time, the longest of 948 jobs through restarts of all servers took 78 ms.
+
+So we found no timer that a planned restart starts, and changed nothing. Short of CPU, 0.2.0 shows delays of the same size. The run with 2.3 s has no trace: a host that stalls a server for 1.5 s would explain it, but that is not shown.
+Neither is the cause of the longer duration. In the last run, one group was on 4 servers.
+
 `bin/faro-bench throughput --shape SHAPE`:
 
 | Shape | Field | `5005d26` | `a73963f` |
