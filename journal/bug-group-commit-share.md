@@ -18,10 +18,12 @@ Strict priority would starve reads, and pausing the flush would fill the buffer.
 | Longest read | 13.2, 12.9, 13.2 | 13.9, 13.9, 13.6 |
 | Reads over 5 s | 65, 66, 64 | 67, 74, 71 |
 
+In one run of the audit's own workload, the longest write took 4.2 s and the longest read 10.2 s. Its check passes, with the burst as `saturated_disks`.
+
 **What remains.** The write of 5.4 s had most pushes acknowledged within 0.25 s, but sent almost nothing for 2.3 s, while its server's buffer was full and handed out credits.
 The flush that frees the buffer gets about a quarter of a disk with a backlog of reads. A larger share would lengthen the reads, which already miss the limit.
 One run on cores that other tests shared still had writes of 7.7 s.
 
-**Test.** `DiskSchedulingTest.fourGroupCommitsShareTheDiskWithABacklogOfReads`.
+**Test.** `DiskSchedulingTest.fourGroupCommitsShareTheDiskWithABacklogOfReads`. `ReadBurstTest` shows the wait at a full buffer, and is expected to fail.
 
 **Cost.** Large reads in such a burst take about 0.7 s longer. Group commits are smaller during it, so they make more runs and syncs. Each disk has up to three more threads.

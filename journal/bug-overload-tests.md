@@ -25,7 +25,11 @@ from the 5 s. On 8 idle cores and a tmpfs, the unchanged run had 36 violations, 
 small:** the first two runs of the table, on a shared disk and on shared cores, still have 11 and 34 violations under this rule. `HistoryCheckerTest` tests it.
 
 **A wrong lead.** In the first run, `disk` writes took up to 36 s during an upgrade. For those 45 s, writes of 1 KB took about 1 s on all eight servers, which shared
-one real disk with other tests. The other runs had their data on a tmpfs, below the same throttle.
+one real disk with other tests. The other runs had their data on a tmpfs, below the same throttle. A later run delayed each `fsync` by 1 s: 15 MB to one partition took 116 s with `disk`
+durability, and 0.6 s replicated. The writer's send limit shrinks while a round trip exceeds 1 s, which leaves one slice for each `fsync`. No operation failed, and no
+guarantee covers that throughput, so it is only documented as a limit.
+
+The delay of writes in the burst had [its own cause](bug-group-commit-share.md).
 
 ## `overload --stopped-domains 3`
 
