@@ -8,7 +8,7 @@
 |---|---|---|
 | `EliminateLimits`, also over a cache | 20 rows for `limit(10)` | Excluded |
 | `OptimizeOneRowPlan` removes sorts and aggregations | `distinct` gave 20 rows instead of 2 | Excluded |
-| `AQEPropagateEmptyRelation` | An anti join gave 20 rows instead of 5 | Excluded |
+| `AQEPropagateEmptyRelation` | An anti join gave 20 rows instead of 5 | Excluded, and [later applied with a mark](bug-spark-empty-join-side.md) |
 | Coalescing and skew splits omit empty partitions | Missing rows | The job fails, as before |
 | Join strategy, local reads, bounds of ranges | Right for any rows | Unchanged |
 
@@ -18,11 +18,10 @@
 the lineage, so it is never recomputed, and its new count is unknown. The jobs of `Dataset.rdd` have no execution id, so their plan cannot be inspected for a limit either.
 
 **What failed.** A tester (a model) found that `ORDER BY ... LIMIT 100000000` over 100 rows then ran out of memory, because a top-k sort allocates for its whole limit. Limits from 1,000,000 now get an
-ordinary sort. A join with an empty side now also reports the errors of its other side, such as a division by zero, as it does in Spark once the side has a row.
+ordinary sort. A join with an empty side also [reported the errors of its other side](bug-spark-empty-join-side.md).
 
 **Tests.** `AdaptivePlanIT`. Its `keepsLimit` replaces an expected failure that lost only the first shuffle. The limit now has a shuffle of its own, so the test loses both, and no longer accepts an error.
 
-**Cost.** A query runs the operators that these rules would have removed; a join with an empty side reads its other side. Not measured. `spark.faro.digest=false` keeps the rules.
+**Cost.** A query runs the operators that these rules would have removed. Not measured. `spark.faro.digest=false` keeps the rules.
 
-**Open.** A session that replaces the setting, and then plans over a cache before any exchange, is not protected, because Spark calls no shuffle code in between. The job's properties show the setting,
-but not for `Dataset.rdd`. An injected SQL extension could close this, and was not built. `keepsLimitOverACacheAfterTheSessionReplacedTheRules` is expected to fail.
+A session that [replaced the setting](bug-spark-replaced-rules.md) needed another fix.

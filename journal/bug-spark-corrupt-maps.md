@@ -9,6 +9,6 @@ would find them in one attempt, but would move the whole shuffle through the dri
 
 **Test.** `LossSearchIT.recomputesAllMapsWhenEachAttemptFindsAnotherCorruptOne`.
 
-**Cost.** Three separate losses under one stage also recompute intact maps.
+**Cost.** Three separate losses under one stage also recomputed intact maps, until [that moved to an extra attempt](bug-spark-last-attempt.md).
 
 The search's last request now also ends at its limit of 60 s, which [waiting for available servers](bug-search-timeout.md) had removed. No test waits that long.

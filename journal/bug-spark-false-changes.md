@@ -14,9 +14,23 @@ The plugin instead makes Kryo write JDK tables with enum keys sorted by name, in
 
 **Open: other tables.** Sorting all keys would need an order of arbitrary objects. Their bytes give one, but serializing a record twice [broke custom serializers](bug-spark-digest-serializers.md). For an
 unknown class no hash can decide at all: a table and a list can write the same bytes, and only the table may be reordered. `acceptsHashTablesInAnotherOrderWithKryo` is expected to fail.
+A prototype sorted comparable keys too. A reader then iterates colliding keys in another order than with the built-in shuffle, without any fault: `{17, 1}` arrived as `{1, 17}`. Enum keys have no fixed order to lose.
+Sorting Scala maps with enum keys, or keys that contain an enum, would not have that flaw, and was not built.
 
 **Open: equal records with other bytes.** A tester (a model) found two more. Kryo writes a back reference for a shared instance, and input that is read from a checkpoint no longer shares it;
-`acceptsEqualObjectsThatAreNoLongerSharedWithKryo` is expected to fail. A Python class that a task defines gets a random id in its pickle (cause by reading, no test). No fix was tried for either.
+`acceptsEqualObjectsThatAreNoLongerSharedWithKryo` is expected to fail. The other is a Python class that a task defines, for which [an attempt failed](bug-spark-pickled-code.md).
+Two prototypes of Kryo's reference resolver gave equal strings equal bytes, and both changed records without any fault:
+
+| Prototype | What it broke |
+|---|---|
+| Share all equal strings | An `IdentityHashMap` with two equal keys arrived with one. |
+| Share no string | A lookup in such a map found nothing, and a list of 10,000 references to one string grew from 21 kB to 10 MB. |
+
+Leaving the bytes alone needs the extent of each object in them, which the resolver is not told. For mutable objects, sharing is part of the value: a write through one reference shows through the other.
+
+**Not a false change: the order of a Python dict.** Python defines it as the order of insertion, so it is part of the value, like the order of a list. Let a map send `dict.fromkeys(ids in random order)` to two
+partitions, whose reducers take the first and the second half of its keys. Without a loss each id appears once. With one reducer on each attempt, ids repeat, and the attempts differ only in that order.
+A digest that ignores it, as that of 0.2.0 did, therefore breaks P129. A dict that is built from input in a fixed order is equal after a recomputation (`PySparkIT`).
 
 **Open: aggregations that spill at other points.** Spark spills when the executor's other tasks leave too little memory, which a plugin cannot replay. The sums are then other numbers,
 such as `(0.1 + 0.2) + 0.3` and `0.1 + (0.2 + 0.3)`, and no digest can accept them safely:

@@ -1,12 +1,14 @@
-"""The PySpark jobs of PySparkIT. Each argument is the directory of one gate."""
+"""The PySpark jobs of PySparkIT. Each argument is the directory of one gate. Without any, it runs the known failure."""
 
+import collections
+import dataclasses
 import random
 import sys
 import tempfile
 import time
 from fractions import Fraction
 from pathlib import Path
-from typing import Iterable, Iterator, TypeVar
+from typing import Callable, Iterable, Iterator, TypeVar
 
 from py4j.protocol import Py4JJavaError
 from pyspark import RDD, SparkContext
@@ -98,10 +100,7 @@ def check_zip_with_index(context: SparkContext, closure_bytes: int = 0) -> None:
     padding = bytes(closure_bytes)
     indexed = ids.map(lambda row: (row, len(padding))).zipWithIndex()
     lose_last_shuffle(context)
-    try:
-        ids.count()
-    except Py4JJavaError as error:
-        assert "is nondeterministic" in str(error), error
+    assert ids.count() == ID_COUNT
     try:
         distinct_count = len(set(indexed.values().collect()))
         raise AssertionError(f"the job returned {distinct_count} of {ID_COUNT} indexes without an error")
@@ -113,6 +112,80 @@ def check_zip_with_index(context: SparkContext, closure_bytes: int = 0) -> None:
     ids.count()
     lose_last_shuffle(context)
     assert sorted(ids.zipWithIndex().values().collect()) == list(range(ID_COUNT))
+
+
+def assert_fails_as_nondeterministic(action: Callable[[], object]) -> None:
+    try:
+        action()
+    except Py4JJavaError as error:
+        assert "is nondeterministic" in str(error), error
+    else:
+        raise AssertionError("the job has combined two contents without an error")
+
+
+def check_large_function(context: SparkContext) -> None:
+    """PySpark broadcasts this function, which embeds no result."""
+    ids = create_random_ids(context)
+    padding = bytes(2 << 20)
+    padded = ids.map(lambda row: (row, len(padding)))
+    padded.count()
+    lose_last_shuffle(context)
+    assert sorted(padded.zipWithIndex().values().collect()) == list(range(ID_COUNT))
+
+
+def check_sliding(context: SparkContext) -> None:
+    """MLlib's sliding window collects the first elements of each partition with its partitions."""
+    ids = create_random_ids(context)._to_java_object_rdd()
+    windows = context._jvm.org.apache.spark.mllib.rdd.SlidingRDD(ids.rdd(), 2, 1, ids.classTag())
+    windows.getNumPartitions()
+    lose_last_shuffle(context)
+    assert_fails_as_nondeterministic(windows.count)
+
+
+def check_recomputed_rows(context: SparkContext, create_value: Callable[[int], object], is_changed: bool) -> None:
+    """The shuffle is lost between two jobs of one take."""
+    rows = context.range(30, numSlices=2).map(lambda id: (id, create_value(id))).partitionBy(3).keys()
+    context.runJob(rows, list, [0])
+    lose_last_shuffle(context)
+    if is_changed:
+        assert_fails_as_nondeterministic(lambda: context.runJob(rows, list, [1, 2]))
+    else:
+        assert len(context.runJob(rows, list, [1, 2])) == 20
+
+
+@dataclasses.dataclass
+class Item:
+    id: int
+
+
+@dataclasses.dataclass
+class Order:
+    """Its pickle includes the class Item, which gains an attribute when a worker first pickles an Item."""
+
+    item: Item
+
+
+def check_values_with_code(context: SparkContext) -> None:
+    """cloudpickle writes these classes and functions by value."""
+
+    def create_function(id: int) -> object:
+        return collections.defaultdict(lambda: Order(Item(id)))
+
+    def create_random_function(id: int) -> object:
+        offset = random.SystemRandom().random()
+        return lambda: id + offset
+
+    def create_random_instance(id: int) -> object:
+        return type("Sample", (), {"offset": random.SystemRandom().random()})()
+
+    check_recomputed_rows(context, lambda id: Order(Item(id)), is_changed=False)
+    check_recomputed_rows(context, create_function, is_changed=False)
+    check_recomputed_rows(context, create_random_function, is_changed=True)
+    check_recomputed_rows(context, create_random_instance, is_changed=True)
+
+
+def check_class_of_a_task(context: SparkContext) -> None:
+    check_recomputed_rows(context, lambda id: collections.namedtuple("Point", "x y")(id, id), is_changed=False)
 
 
 def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> None:
@@ -134,10 +207,16 @@ def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> No
 
 if __name__ == "__main__":
     with SparkContext() as spark_context:
+        if len(sys.argv) == 1:
+            check_class_of_a_task(spark_context)
+            sys.exit()
         check_deterministic_job(spark_context, sys.argv[1])
         check_nondeterministic_job(spark_context, sys.argv[2])
         check_job_with_lists_and_sums(spark_context, sys.argv[3])
         check_take(spark_context)
+        check_large_function(spark_context)
+        check_sliding(spark_context)
+        check_values_with_code(spark_context)
         check_zip_with_index(spark_context)
         # PySpark sets no call site while any other thread is in an action.
         with SCCallSiteSync(spark_context):

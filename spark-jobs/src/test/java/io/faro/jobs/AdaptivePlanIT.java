@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -19,19 +21,22 @@ import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adaptive plans whose shuffles have more rows after a loss than when the plan was made. */
 @ForEachSparkVersion
 class AdaptivePlanIT {
   private static final String EXCLUDED_RULES_KEY = "spark.sql.adaptive.optimizer.excludedRules";
+  private static final String EMPTY_RELATION_RULE =
+      "org.apache.spark.sql.execution.adaptive.AQEPropagateEmptyRelation";
 
   private final RemoteSpark spark;
   private final Gate marker;
+  private final Gate gate;
 
   AdaptivePlanIT(int majorVersion, SparkEnvironment environment) throws IOException {
     this.spark = environment.getSpark(majorVersion);
     this.marker = new Gate(environment.createDirectory());
+    this.gate = new Gate(environment.createDirectory());
   }
 
   @Test
@@ -52,9 +57,10 @@ class AdaptivePlanIT {
   }
 
   @Test
-  void keepsJoinWithAnEmptySide() {
+  void keepsJoinWithAnEmptySideIfTheUserExcludesTheRule() {
     Gate marker = this.marker;
     spark.runApplication(
+        Map.of(EXCLUDED_RULES_KEY, EMPTY_RELATION_RULE),
         (session, context) -> {
           session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
           session.conf().set("spark.sql.adaptive.coalescePartitions.enabled", "false");
@@ -68,13 +74,84 @@ class AdaptivePlanIT {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"exchange", "broadcast", "cache"})
+  void skipsErrorsOfAJoinWithAnEmptySide(String emptyStage) {
+    spark.runApplication(
+        (session, context) -> {
+          session.conf().set("spark.sql.ansi.enabled", "true");
+          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+          Dataset<Row> rows = session.range(0, 100, 1, 2).selectExpr("id % 5 AS key", "id");
+          Dataset<Row> quotients = rows.groupBy("key").agg(functions.expr("sum(id) / sum(key)"));
+          Dataset<Row> empty = rows.where("id < 0").repartition(3, functions.col("id"));
+          Dataset<Row> side =
+              switch (emptyStage) {
+                case "broadcast" -> functions.broadcast(empty);
+                case "cache" -> empty.cache();
+                default -> empty;
+              };
+          assertThat(quotients.join(side, "key").collectAsList()).isEmpty();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsPlanWhoseRemovedSideIsNoLongerEmpty(boolean cachesSide) {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) -> {
+          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+          session.conf().set("spark.sql.optimizer.canChangeCachedPlanOutputPartitioning", "true");
+          Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
+          Dataset<Row> largeIds = ids.where("value >= 5").toDF("key");
+          if (cachesSide) {
+            largeIds.cache();
+          }
+          Dataset<Row> smallIds = ids.join(largeIds, functions.expr("value = key"), "anti");
+          assertThat(smallIds.collectAsList()).hasSize(5);
+          marker.open();
+          loseAllShuffles(context);
+          assertThatThrownBy(smallIds::collectAsList).hasMessageContaining("is nondeterministic");
+          assertThat(ids.join(largeIds, functions.expr("value = key"), "anti").collectAsList())
+              .hasSize(5);
+        });
+  }
+
+  @Test
+  void keepsLimitIfTheRulesAreReplacedWhileAStageRuns() {
+    Gate marker = this.marker;
+    Gate gate = this.gate;
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Long> ids =
+              createGrowingIds(session, 5, marker)
+                  .map(
+                      (MapFunction<Long, Long>)
+                          id -> {
+                            gate.pass();
+                            return id;
+                          },
+                      Encoders.LONG())
+                  .limit(10)
+                  .sortWithinPartitions("value");
+          CompletableFuture<List<Long>> firstRun =
+              CompletableFuture.supplyAsync(ids::collectAsList);
+          gate.awaitArrivals(1, firstRun);
+          session.conf().set(EXCLUDED_RULES_KEY, "example.Rule");
+          gate.open();
+          assertThat(firstRun.join()).hasSize(5);
+          marker.open();
+          loseAllShuffles(context);
+          assertThat(ids.collectAsList()).hasSize(10);
+        });
+  }
+
   @Test
   void keepsLimitOverACache() {
     checkLimitOverACache(false);
   }
 
   @Test
-  @ExpectedToFail("the rules are excluded again only at the session's next exchange")
   void keepsLimitOverACacheAfterTheSessionReplacedTheRules() {
     checkLimitOverACache(true);
   }

@@ -27,6 +27,8 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
@@ -83,7 +85,7 @@ class EmbeddedResultIT {
   }
 
   @Test
-  @ExpectedToFail("no RDD shows whether its plan has the old broadcast")
+  @ExpectedToFail("a job without a shuffle could combine the new broadcast with the old one")
   void acceptsNewQueryOnAShuffleThatWasBroadcast() {
     spark.runApplication(
         (session, context) -> {
@@ -95,7 +97,6 @@ class EmbeddedResultIT {
   }
 
   @Test
-  @ExpectedToFail("Spark runs a top-k sort in an operator's scope, like a subquery")
   void acceptsJobsAfterACollectedTopKSort() {
     spark.runApplication(
         (session, context) -> {
@@ -103,6 +104,88 @@ class EmbeddedResultIT {
           base.sort("group").limit(5).collectAsList();
           loseFirstShuffle(context);
           assertThat(base.collectAsList()).hasSize(ID_COUNT);
+          assertThat(base.sort("group").limit(5).collectAsList()).hasSize(5);
+        });
+  }
+
+  @Test
+  void failsRerunOfATopKSortWithATopKSubquery() {
+    spark.runApplication(
+        (session, context) -> {
+          createRandomGroups(session, context).createTempView("base");
+          session
+              .sql("SELECT *, (SELECT * FROM base ORDER BY 1 LIMIT 1) FROM base")
+              .toDF("group", "minimum")
+              .createTempView("extended");
+          Dataset<Row> query = session.sql("SELECT * FROM extended ORDER BY 1 LIMIT 5");
+          query.collectAsList();
+          loseFirstShuffle(context);
+          assertThatThrownBy(query::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsNewQueriesThatEmbedNothing(boolean cachesInput) throws IOException {
+    String outputDirectory = environment.createDirectory().resolve("output").toString();
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          JavaRDD<Row> uncachedRows = base.select("group").javaRDD();
+          if (cachesInput) {
+            base.cache();
+          }
+          Dataset<Row> oldQuery = base.join(broadcastSizes(base), "group");
+          Dataset<Row> oldRows = session.createDataFrame(oldQuery.javaRDD(), oldQuery.schema());
+          loseFirstShuffle(context);
+          assertThat(uncachedRows.count()).isEqualTo(ID_COUNT);
+          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+          Dataset<Row> sizes = base.groupBy("group").count().toDF("group", "size");
+          base.join(sizes, "group").write().parquet(outputDirectory);
+          assertGroupSizes(session.read().parquet(outputDirectory).collectAsList());
+          assertGroupSizes(base.join(sizes, "group").collectAsList());
+          assertThatThrownBy(oldRows.where("size > 0")::collectAsList)
+              .hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  /** A job that combines copies of both broadcasts would have no shuffle, and call no plugin. */
+  @Test
+  void refusesToBroadcastTheNewContentOfAShuffleThatWasBroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          Dataset<Row> groups = session.range(0, 100, 1, 2).toDF("group");
+          Dataset<Row> oldSizes = groups.join(broadcastSizes(base), "group").localCheckpoint();
+          loseFirstShuffle(context);
+          Dataset<Row> newSizes = groups.join(broadcastSizes(base), "group");
+          assertThatThrownBy(newSizes::collectAsList)
+              .hasStackTraceContaining("is nondeterministic");
+          assertThat(oldSizes.collectAsList()).hasSize(100);
+        });
+  }
+
+  @Test
+  void failsPivotWhoseColumnsWereCollectedFromOtherRows() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> counts =
+              createRandomGroups(session, context).groupBy().pivot("group").count();
+          loseFirstShuffle(context);
+          assertThatThrownBy(counts::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @Test
+  void failsExactSampleWhoseThresholdsWereComputedFromOtherRecords() {
+    spark.runApplication(
+        (session, context) -> {
+          JavaPairRDD<Integer, Integer> sample =
+              partitionRandomly(createIntegers(context, ID_COUNT, 2))
+                  .keyBy(id -> id % 2)
+                  .sampleByKeyExact(false, Map.of(0, 0.5, 1, 0.5), 1);
+          loseFirstShuffle(context);
+          assertThatThrownBy(sample::count).hasMessageMatching(NONDETERMINISM_ERROR);
         });
   }
 
@@ -146,7 +229,7 @@ class EmbeddedResultIT {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
           loseFirstShuffle(context);
-          assertThatThrownBy(ids::count).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertAllIds(ids.map(id -> id).collect());
           assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
           JavaRDD<Integer> newIds = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           assertThat(newIds.zipWithIndex().values().distinct().count()).isEqualTo(ID_COUNT);
@@ -161,7 +244,7 @@ class EmbeddedResultIT {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
           loseFirstShuffle(context);
-          assertThatThrownBy(ids::count).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertAllIds(ids.map(id -> id).collect());
           assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
         });
   }

@@ -6,6 +6,8 @@ import static io.faro.jobs.Datasets.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,8 @@ import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.scheduler.MapStatus;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import scala.Tuple2;
 
 /** One loss must cost one stage attempt. */
@@ -83,6 +87,50 @@ class LossSearchIT {
               TaskLog log = TaskLog.attach(context);
               assertThat(shuffled.values().collect()).hasSize(8).containsOnly(marker);
               assertThat(log.getSuccessfulMapIndexes()).contains(0, 1, 2, 3, 4, 5, 6, 7);
+            });
+    gate.awaitArrivals(1, job);
+    environment.corruptStoredText(marker);
+    gate.open();
+    job.join();
+  }
+
+  /** Without the digest, the second shuffle's recomputation would go unnoticed. */
+  @ParameterizedTest
+  @CsvSource({"true, 3", "false, 3", "false, 8"})
+  void keepsIntactMapsWhileAttemptsFindCorruptOnes(boolean digestEnabled, int corruptMapCount)
+      throws Exception {
+    Gate gate = this.gate;
+    String marker = "payload of " + UUID.randomUUID();
+    CompletableFuture<?> job =
+        spark.submitApplication(
+            Map.of(
+                "spark.master", "local[1,3]",
+                "spark.faro.digest", String.valueOf(digestEnabled),
+                "spark.faro.durability", "disk",
+                "spark.shuffle.compress", "false"),
+            (session, context) -> {
+              JavaRDD<String> texts =
+                  createIntegers(context, 8, 8)
+                      .mapToPair(id -> new Tuple2<>(id, id < corruptMapCount ? marker : "intact"))
+                      .partitionBy(new HashPartitioner(8))
+                      .values();
+              JavaRDD<Integer> randomIds =
+                  createIntegers(context, RandomData.ID_COUNT, 1)
+                      .mapToPair(id -> new Tuple2<>((int) (Math.random() * 8), id))
+                      .partitionBy(new HashPartitioner(8))
+                      .values();
+              JavaRDD<Integer> ids =
+                  texts.zipPartitions(
+                      randomIds,
+                      (Iterator<String> first, Iterator<Integer> second) -> {
+                        first.forEachRemaining(text -> {});
+                        return second;
+                      });
+              ids.count();
+              gate.pass();
+              TaskLog log = TaskLog.attach(context);
+              RandomData.assertAllIds(ids.collect());
+              assertThat(new HashSet<>(log.getSuccessfulMapIndexes())).hasSize(corruptMapCount);
             });
     gate.awaitArrivals(1, job);
     environment.corruptStoredText(marker);

@@ -5,17 +5,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code recomputation.py} with each PySpark installation, on that installation's jars. */
 @ExtendWith(SparkEnvironment.Resolver.class)
+@EnabledIfEnvironmentVariable(
+    named = PySparkIT.PYTHONS_VARIABLE,
+    matches = ".+",
+    disabledReason =
+        "set FARO_PYSPARK_PYTHONS to Python executables with PySpark, separated by ':'")
 class PySparkIT {
-  private static final String PYTHONS_VARIABLE = "FARO_PYSPARK_PYTHONS";
+  static final String PYTHONS_VARIABLE = "FARO_PYSPARK_PYTHONS";
 
   static String[] listPythons() {
     return System.getenv(PYTHONS_VARIABLE).split(File.pathSeparator);
@@ -23,25 +32,33 @@ class PySparkIT {
 
   @ParameterizedTest
   @MethodSource("listPythons")
-  @EnabledIfEnvironmentVariable(
-      named = PYTHONS_VARIABLE,
-      matches = ".+",
-      disabledReason =
-          "set FARO_PYSPARK_PYTHONS to Python executables with PySpark, separated by ':'")
   void failsOnlyNondeterministicJobAfterLoss(String python, SparkEnvironment environment)
       throws Exception {
-    Path firstGate = environment.createDirectory();
-    Path secondGate = environment.createDirectory();
-    Path thirdGate = environment.createDirectory();
+    runScript(python, environment, 3);
+  }
+
+  @Test
+  @ExpectedToFail("cloudpickle gives each definition of a class a random id")
+  void acceptsClassesThatATaskDefines(SparkEnvironment environment) throws Exception {
+    runScript(listPythons()[0], environment, 0);
+  }
+
+  private static void runScript(String python, SparkEnvironment environment, int gateCount)
+      throws Exception {
+    List<Path> gateDirectories = new ArrayList<>();
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                python,
+                Path.of("src/test/resources/recomputation.py").toAbsolutePath().toString()));
+    for (int index = 0; index < gateCount; index++) {
+      gateDirectories.add(environment.createDirectory());
+      command.add(gateDirectories.get(index).toString());
+    }
     Path directory = environment.createDirectory();
     Path logFile = directory.resolve("driver.log");
     ProcessBuilder builder =
-        new ProcessBuilder(
-                python,
-                Path.of("src/test/resources/recomputation.py").toAbsolutePath().toString(),
-                firstGate.toString(),
-                secondGate.toString(),
-                thirdGate.toString())
+        new ProcessBuilder(command)
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(logFile.toFile());
@@ -67,9 +84,9 @@ class PySparkIT {
     Process process = builder.start();
     try {
       var exit = process.onExit().orTimeout(5, TimeUnit.MINUTES);
-      environment.eraseServersAtGate(new Gate(firstGate), 2, exit);
-      environment.eraseServersAtGate(new Gate(secondGate), 2, exit);
-      environment.eraseServersAtGate(new Gate(thirdGate), 2, exit);
+      for (Path gateDirectory : gateDirectories) {
+        environment.eraseServersAtGate(new Gate(gateDirectory), 2, exit);
+      }
       assertThat(exit.join().exitValue()).as(Files.readString(logFile)).isZero();
     } finally {
       process.descendants().forEach(ProcessHandle::destroyForcibly);

@@ -15,6 +15,7 @@ import io.faro.spark.shuffle.TaskShuffle;
 import io.faro.spark.write.FallbackWriter;
 import io.faro.spark.write.FaroShuffleWriter;
 import java.io.IOException;
+import java.util.Optional;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
@@ -59,6 +60,10 @@ public final class FaroShuffleManager extends SortShuffleManager {
     FaroDriver started = FaroDriver.start(getClient(), options, SparkEnv.get());
     driver = started;
     return started;
+  }
+
+  Optional<FaroDriver> findDriver() {
+    return Optional.ofNullable(driver);
   }
 
   @Override

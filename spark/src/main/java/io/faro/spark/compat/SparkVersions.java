@@ -110,11 +110,16 @@ public final class SparkVersions {
 
   /** Calls a getter that returns a {@code Seq}, a type that differs between Scala 2.12 and 2.13. */
   public static <T> List<T> getSequence(Object owner, String getterName, Class<T> elementType) {
+    Seq<?> sequence = callGetter(owner, getterName, Seq.class);
+    List<T> elements = new ArrayList<>();
+    sequence.iterator().foreach(element -> elements.add(elementType.cast(element)));
+    return elements;
+  }
+
+  /** Calls a public getter whose declaring class or return type differs between releases. */
+  public static <T> T callGetter(Object owner, String getterName, Class<T> type) {
     try {
-      Seq<?> sequence = (Seq<?>) owner.getClass().getMethod(getterName).invoke(owner);
-      List<T> elements = new ArrayList<>();
-      sequence.iterator().foreach(element -> elements.add(elementType.cast(element)));
-      return elements;
+      return type.cast(owner.getClass().getMethod(getterName).invoke(owner));
     } catch (ReflectiveOperationException e) {
       throw propagateFailure(e);
     }

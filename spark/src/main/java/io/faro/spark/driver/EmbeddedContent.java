@@ -1,45 +1,99 @@
 package io.faro.spark.driver;
 
 import io.faro.spark.compat.SparkVersions;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.spark.api.python.PythonFunction;
+import org.apache.spark.api.python.PairwiseRDD;
 import org.apache.spark.api.python.PythonRDD;
+import org.apache.spark.rdd.MapPartitionsRDD;
 import org.apache.spark.rdd.PartitionwiseSampledRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ResultStage;
+import scala.Function1;
 import scala.Tuple3;
 
 /**
- * Recognizes the jobs whose result Spark embeds in other RDDs and cannot recompute: broadcasts,
- * subqueries, checkpoints, and the offsets of {@code zipWithIndex}. No dependency shows which RDDs
- * contain such a result, so the shuffles from which it derives must never change.
+ * Recognizes the jobs whose result Spark embeds in other RDDs and cannot recompute, such as
+ * broadcasts, subqueries, checkpoints, and the offsets of {@code zipWithIndex}. No dependency shows
+ * which RDDs contain such a result. So once a shuffle from which it derives has changed, a job may
+ * use that shuffle only if it is known to contain no such result, and to create none.
  */
 final class EmbeddedContent {
   /** A scope is named after a method of the RDD API, or after a capitalized SQL operator. */
   private static final Pattern OPERATOR_SCOPE = Pattern.compile("\"name\":\"\\p{Lu}");
 
-  private static final String ZIP_METHOD_NAME = "zipWithIndex";
+  private static final Pattern METHOD_SCOPE =
+      Pattern.compile("zipWithIndex|sampleByKeyExact|histogram");
 
-  /** A pickled broadcast is only a call of {@code _from_id}. Any function takes more bytes. */
-  private static final int MAX_BROADCAST_PICKLE_BYTES = 256;
+  /** PySpark sets no scope, and no call site while another thread runs an action. */
+  private static final Pattern PYTHON_METHOD = Pattern.compile("RDD\\.(zipWithIndex|histogram)");
+
+  private static final String SLIDING_CLASS = "org.apache.spark.mllib.rdd.SlidingRDD";
+
+  /**
+   * What a finished job embeds.
+   *
+   * @param lastCleanRddId see {@link Embedding}
+   */
+  record JobResult(Set<Integer> shuffleIds, int lastCleanRddId) {
+    static final JobResult NONE = new JobResult(Set.of(), -1);
+  }
 
   private EmbeddedContent() {}
 
-  /** Returns the shuffles whose content is embedded once the job of {@code stage} has finished. */
-  static Set<Integer> listShuffleIds(ResultStage stage, Lineage lineage, Properties properties) {
+  static JobResult describeResult(ResultStage stage, Lineage lineage, Properties properties) {
+    RDD<?> rdd = stage.rdd();
+    // A sliding RDD exists before its job, and any later query may contain a pivot's columns.
+    if (collectsSlidingHeads(rdd)
+        || findQuery(properties).map(query -> query.collectsPivotValues()).orElse(false)) {
+      return new JobResult(lineage.getShuffleIds(), -1);
+    }
     String scope = properties.getProperty("spark.rdd.scope", "");
     boolean isOperatorJob =
-        OPERATOR_SCOPE.matcher(scope).find()
-            || properties.getProperty("spark.job.tags", "").contains("broadcast exchange");
+        properties.getProperty("spark.job.tags", "").contains("broadcast exchange")
+            || (OPERATOR_SCOPE.matcher(scope).find() && !returnsTopKSort(scope, properties));
     boolean isEmbedded =
-        scope.contains(ZIP_METHOD_NAME)
-            || countsPythonOffsets(stage)
+        METHOD_SCOPE.matcher(scope).find()
+            || (rdd instanceof PythonRDD python
+                && PythonFunctions.mayContainName(python, PYTHON_METHOD))
             || (isOperatorJob && !acceptsAnyResult(stage));
-    return isEmbedded
-        ? lineage.getShuffleIds()
-        : lineage.listShuffleIdsOf(EmbeddedContent::awaitsCheckpoint);
+    return new JobResult(
+        isEmbedded
+            ? lineage.getShuffleIds()
+            : lineage.listShuffleIdsOf(EmbeddedContent::awaitsCheckpoint),
+        rdd.id());
+  }
+
+  /** Returns whether a job's {@code lineage} is known to contain no result of {@code embedding}. */
+  static boolean isClean(Lineage lineage, Properties properties, Embedding embedding) {
+    return embedding.lastCleanRddId() >= 0
+        && (isClean(lineage, embedding)
+            || findQuery(properties)
+                .filter(query -> query.getId() >= embedding.firstCleanQueryId())
+                .map(query -> query.readsOnly(rdd -> isClean(new Lineage(rdd), embedding)))
+                .orElse(false));
+  }
+
+  private static boolean isClean(Lineage lineage, Embedding embedding) {
+    return lineage.getRdds().stream()
+        .allMatch(
+            rdd ->
+                rdd.checkpointData().isEmpty()
+                    && (rdd.id() <= embedding.lastCleanRddId() || holdsNoResult(rdd)));
+  }
+
+  private static boolean holdsNoResult(RDD<?> rdd) {
+    if (rdd instanceof PythonRDD python) {
+      return !PythonFunctions.mayContainName(python, PYTHON_METHOD);
+    }
+    return rdd instanceof PairwiseRDD
+        || rdd.scope()
+            .map(scope -> scope.toJson())
+            .exists(
+                json -> !OPERATOR_SCOPE.matcher(json).find() && !METHOD_SCOPE.matcher(json).find());
   }
 
   /** Spark checkpoints such an RDD after the next job that depends on it. */
@@ -50,7 +104,7 @@ final class EmbeddedContent {
   static ContentConflictException createConflict(ContentChange change) {
     return new ContentConflictException(
         change.describeConflict(
-            "a broadcast, subquery, checkpoint or zipWithIndex has read",
+            "a broadcast, subquery, checkpoint, zipWithIndex or similar result contains",
             "Unpersist the shuffled Dataset or RDD and create it again"));
   }
 
@@ -65,19 +119,28 @@ final class EmbeddedContent {
         || (rdd.getStorageLevel().isValid() && stage.partitions().length == rdd.getNumPartitions());
   }
 
-  /**
-   * PySpark sets no call site while another thread runs an action, so this looks for the method's
-   * name in the pickled function. PySpark broadcasts a large function, which may be any.
-   */
-  private static boolean countsPythonOffsets(ResultStage stage) {
-    if (!(stage.rdd() instanceof PythonRDD rdd)) {
+  private static boolean returnsTopKSort(String scope, Properties properties) {
+    return scope.contains("TakeOrderedAndProject")
+        && findQuery(properties).map(query -> query.returnsTopKSort()).orElse(false);
+  }
+
+  /** The job has the scope of a plain {@code collect}, so this looks at the wrapped function. */
+  private static boolean collectsSlidingHeads(RDD<?> rdd) {
+    if (rdd.getClass() != MapPartitionsRDD.class) {
       return false;
     }
-    StringBuilder pickle = new StringBuilder();
-    SparkVersions.getSequence(
-            SparkVersions.getField(rdd, "func", PythonFunction.class), "command", Byte.class)
-        .forEach(value -> pickle.append((char) value.byteValue()));
-    return pickle.indexOf(ZIP_METHOD_NAME) >= 0
-        || (pickle.length() <= MAX_BROADCAST_PICKLE_BYTES && pickle.indexOf("_from_id") >= 0);
+    Object wrapper = SparkVersions.getField(rdd, "f", Object.class);
+    return Arrays.stream(wrapper.getClass().getDeclaredFields())
+        .filter(field -> field.getType() == Function1.class)
+        .map(field -> SparkVersions.getField(wrapper, field.getName(), Object.class))
+        .anyMatch(
+            function ->
+                function != null && function.getClass().getName().startsWith(SLIDING_CLASS));
+  }
+
+  /** Without Spark SQL, no job has this property, and {@link SqlQuery} is never loaded. */
+  private static Optional<SqlQuery> findQuery(Properties properties) {
+    String executionId = properties.getProperty("spark.sql.execution.id");
+    return executionId == null ? Optional.empty() : SqlQuery.findQuery(executionId);
   }
 }

@@ -8,7 +8,6 @@ import io.faro.client.ShuffleSpec;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
-import io.faro.spark.codec.RowSerializer;
 import io.faro.spark.shuffle.DigestMode;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.PluginOptions;
@@ -38,6 +37,7 @@ public final class FaroDriver {
   private final Durability durability;
   private final boolean digestEnabled;
   private final ShuffleRegistry shuffles = new ShuffleRegistry();
+  private final ExtraAttempts extraAttempts = new ExtraAttempts();
   private final FallbackMetrics metrics = new FallbackMetrics();
 
   /** Known from the first shuffle on. Spark starts the plugin inside the context's constructor. */
@@ -80,7 +80,7 @@ public final class FaroDriver {
       AdaptiveRules.excludeInApplication(env.conf());
     }
     LossRecovery recovery =
-        new LossRecovery(client, driver.shuffles, driver.digestEnabled, env.conf());
+        new LossRecovery(client, driver.shuffles, driver.digestEnabled, driver.extraAttempts);
     env.rpcEnv()
         .setupEndpoint(
             DriverEndpoint.NAME, new DriverEndpoint(env.rpcEnv(), driver.shuffles, recovery));
@@ -92,10 +92,6 @@ public final class FaroDriver {
       int shuffleId, ShuffleDependency<Object, Object, Object> dependency) {
     SparkContext current = dependency.rdd().context();
     SchedulerHooks hooks = attachToContext(current);
-    if (digestEnabled
-        && dependency.serializer().getClass().getName().equals(RowSerializer.REPLACED_CLASS)) {
-      AdaptiveRules.excludeInActiveSession();
-    }
     ShuffleSpec spec =
         ShuffleSpec.ofMapCount(
             shuffleId,
@@ -115,6 +111,14 @@ public final class FaroDriver {
         new TaskReport(shuffleId, task -> hooks.consistency().checkTask(shuffle, task));
     current.register(report);
     return new FaroShuffleHandle(dependency, selectDigestMode(dependency), report, shuffle);
+  }
+
+  boolean isDigestEnabled() {
+    return digestEnabled;
+  }
+
+  ShuffleRegistry getShuffleRegistry() {
+    return shuffles;
   }
 
   /** Returns whether executors may hold map outputs. */
@@ -150,7 +154,14 @@ public final class FaroDriver {
           new SchedulerHooks(
               new StageAttempts(
                   current,
-                  digestEnabled ? consistency::prepareAttempt : consistency::checkCoverage),
+                  stage -> {
+                    extraAttempts.prepareAttempt(stage);
+                    if (digestEnabled) {
+                      consistency.prepareAttempt(stage);
+                    } else {
+                      consistency.checkCoverage(stage);
+                    }
+                  }),
               consistency);
     }
     return schedulerHooks;

@@ -12,16 +12,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
-import org.apache.spark.SparkConf;
 import org.apache.spark.rdd.DeterministicLevel;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.util.ThreadUtils;
@@ -33,7 +30,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Spark aborts a stage after four failed attempts. So the first report starts a search of all
  * the stage's shuffles, which also finds the losses that no reader has reached yet. It reads no
- * blocks, and so misses corrupt ones. A stage's last attempt therefore gets only recomputed inputs.
+ * blocks, and so misses corrupt ones. A stage that has used all its attempts therefore gets {@link
+ * ExtraAttempts one more}, with recomputed inputs.
  *
  * <p>Confined to the thread of the {@link DriverEndpoint}.
  */
@@ -52,29 +50,20 @@ final class LossRecovery {
 
   private static final int MAX_CONCURRENT_SEARCHES = 8;
 
-  private static final int MAX_STAGE_COUNT = 1024;
-
   private final FaroClient client;
   private final ShuffleRegistry shuffles;
   private final boolean digestEnabled;
+  private final ExtraAttempts extraAttempts;
 
-  /** After losses in this many of its attempts, a stage has only one left. */
-  private final int maxFailedAttemptCount;
-
-  private final Map<Integer, Set<Integer>> failedAttemptsByStageId =
-      new LinkedHashMap<>() {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<Integer, Set<Integer>> eldest) {
-          return size() > MAX_STAGE_COUNT;
-        }
-      };
-
-  LossRecovery(FaroClient client, ShuffleRegistry shuffles, boolean digestEnabled, SparkConf conf) {
+  LossRecovery(
+      FaroClient client,
+      ShuffleRegistry shuffles,
+      boolean digestEnabled,
+      ExtraAttempts extraAttempts) {
     this.client = client;
     this.shuffles = shuffles;
     this.digestEnabled = digestEnabled;
-    this.maxFailedAttemptCount =
-        Math.max(2, conf.getInt("spark.stage.maxConsecutiveAttempts", 4) - 1);
+    this.extraAttempts = extraAttempts;
   }
 
   /** Searches nothing if none of the reported attempts is still registered. */
@@ -100,16 +89,15 @@ final class LossRecovery {
                         || shuffle.equals(reported)
                         || !isIndeterminate(shuffle.getDependency()))
             .toList();
-    Set<Integer> failedAttempts =
-        failedAttemptsByStageId.computeIfAbsent(report.stageId(), ignored -> new HashSet<>());
-    failedAttempts.add(report.stageAttempt());
-    if (failedAttempts.size() >= maxFailedAttemptCount) {
-      LOG.warn(
-          "{} attempts of stage {} have found lost blocks, so all maps of its shuffles run again",
-          failedAttempts.size(),
-          report.stageId());
-      candidates.forEach(shuffle -> shuffle.getOutputs().unregisterAll());
-      return;
+    if (extraAttempts.recordLoss(report.stageId(), report.stageAttempt())) {
+      // Without the digest, nothing would notice that an intact shuffle gets other records.
+      for (DriverShuffle shuffle : digestEnabled ? candidates : List.of(reported)) {
+        LOG.warn(
+            "Stage {} has used all its attempts, so all maps of shuffle {} run again for one more",
+            report.stageId(),
+            shuffle.getId());
+        shuffle.getOutputs().unregisterAll();
+      }
     }
     long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
     ExecutorService executor =

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.spark.scheduler.MapStatus;
@@ -15,13 +16,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The version of one shuffle's records, and that of the input from which its maps have computed
- * them. Only the scheduler's thread changes it.
+ * them. Only the scheduler's thread changes it, except that a query's thread can mark it as
+ * embedded.
  */
 final class ShuffleContent {
   private static final Logger LOG = LoggerFactory.getLogger(ShuffleContent.class);
 
   /** No set of map statuses has this hash. */
   private static final long NO_HASH = 0;
+
+  private static final long EMPTY_DIGEST = MapLocations.shortenDigest(0);
 
   private final ShuffleOutputs outputs;
 
@@ -30,10 +34,14 @@ final class ShuffleContent {
 
   private final Set<Long> staleAttemptIds = new HashSet<>();
   private ContentChange inputVersion = ContentChange.NONE;
-  private ContentChange lastChange = ContentChange.NONE;
+  private volatile ContentChange lastChange = ContentChange.NONE;
 
-  /** The sequence of the oldest version that has {@link EmbeddedContent embedded} this shuffle. */
-  private long embeddedSequence = Long.MAX_VALUE;
+  private Embedding embedding = Embedding.NONE;
+
+  /** Whether a plan relies on an empty shuffle, and whether any pinned content was not empty. */
+  private boolean assumedEmpty;
+
+  private boolean hadRecords;
 
   private long contentHash = NO_HASH;
   private long attemptIdHash = NO_HASH;
@@ -52,13 +60,27 @@ final class ShuffleContent {
     return lastChange;
   }
 
-  /** Records that a finished job's result, which has {@code version}, is embedded in other RDDs. */
-  void markEmbedded(ContentChange version) {
-    embeddedSequence = Math.min(embeddedSequence, version.sequence());
+  /** Records that a result from this shuffle is embedded in other RDDs. */
+  synchronized void markEmbedded(Embedding addedEmbedding) {
+    embedding = embedding.merge(addedEmbedding);
   }
 
-  boolean hasChangedSinceEmbedding() {
-    return lastChange.sequence() > embeddedSequence;
+  /**
+   * Records that a plan relies on this shuffle being empty, which no stage may have pinned yet.
+   * Returns false, and records nothing, if it has had other content.
+   */
+  synchronized boolean markEmpty(Embedding addedEmbedding) {
+    if (hadRecords || lastChange.sequence() > 0) {
+      return false;
+    }
+    assumedEmpty = true;
+    markEmbedded(addedEmbedding);
+    return true;
+  }
+
+  /** Returns the embedded results, if the content has changed since any of them. */
+  synchronized Optional<Embedding> findStaleEmbedding() {
+    return Optional.of(embedding).filter(oldest -> lastChange.sequence() > oldest.sequence());
   }
 
   /** Unregisters the outputs that were not computed from {@code version} of the input. */
@@ -99,7 +121,7 @@ final class ShuffleContent {
    *
    * @return the outputs, or none if they are incomplete
    */
-  MapStatus[] pinOutputs(Supplier<ContentChange> changeSupplier) {
+  synchronized MapStatus[] pinOutputs(Supplier<ContentChange> changeSupplier) {
     MapStatus[] statuses = outputs.copyStatuses();
     if (Arrays.asList(statuses).contains(null) || statuses.length == 0) {
       return new MapStatus[0];
@@ -107,13 +129,18 @@ final class ShuffleContent {
     long newContentHash = 1;
     long newAttemptIdHash = 1;
     Map<Long, Long> usedDigests = new HashMap<>();
+    boolean hasRecords = false;
     for (MapStatus status : statuses) {
-      newContentHash = Hashing.combine(newContentHash, getDigest(status, usedDigests));
+      long digest = getDigest(status, usedDigests);
+      hasRecords |= digest != EMPTY_DIGEST;
+      newContentHash = Hashing.combine(newContentHash, digest);
       newAttemptIdHash = Hashing.combine(newAttemptIdHash, status.mapId());
     }
-    if (contentHash != NO_HASH && contentHash != newContentHash) {
+    if ((contentHash != NO_HASH && contentHash != newContentHash)
+        || (assumedEmpty && hasRecords && !hadRecords)) {
       lastChange = changeSupplier.get();
     }
+    hadRecords |= hasRecords;
     if (attemptIdHash != NO_HASH && attemptIdHash != newAttemptIdHash) {
       outputs.invalidateExecutorCaches();
     }

@@ -4,24 +4,35 @@ import io.faro.core.Hashing;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes the elements of a pickled Python list, for pickle protocols 4 and 5. It runs the opcodes,
  * which Python's {@code pickletools} module specifies, on hashes instead of objects.
  *
- * <p>A hash ignores only the order inside sets, and whether equal objects are shared.
+ * <p>A hash ignores only the order inside sets, whether equal objects are shared, and the
+ * attributes of a class that cloudpickle writes by value.
  */
 final class PickleHasher {
   private static final int PROTO = 0x80;
+  private static final int SHORT_BINUNICODE = 0x8C;
   private static final int MIN_PROTOCOL = 4;
+
+  /** A class's attributes depend on the worker's earlier tasks, so only its name and id count. */
+  private static final LongSet CLASS_SETTER_HASHES =
+      LongSet.of(
+          hashFunction("pyspark.cloudpickle.cloudpickle", "_class_setstate"),
+          hashFunction("pyspark.cloudpickle.cloudpickle_fast", "_class_setstate"));
 
   /** A pickler memoizes every object, so a full memo takes several times the pickle's size. */
   private static final int MAX_FULLY_MEMOIZED_BYTES = 1 << 20;
@@ -29,6 +40,9 @@ final class PickleHasher {
   /** The memo shares a container's node, which changes when the container is filled. */
   private static final class Node {
     long hash;
+
+    /** The first item of a pair, or of the pair of arguments of a call. */
+    @Nullable Node firstItem;
 
     Node(long hash) {
       this.hash = hash;
@@ -92,7 +106,7 @@ final class PickleHasher {
         case 0x95 -> skipBytes(Long.BYTES); // FRAME
         case 0x98 -> {} // READONLY_BUFFER
         case '(' -> marks.push(stack.size()); // MARK
-        case '0' -> popHash(); // POP
+        case '0' -> popState(); // POP
         case '1' -> popTuple(marks.popInt()); // POP_MARK
         case 0x94 -> memoizeTop(); // MEMOIZE
         case 'h' -> pushMemoized(readByte()); // BINGET
@@ -109,8 +123,9 @@ final class PickleHasher {
         case 0x96 -> pushContent(opcode, Math.toIntExact(input.getLong())); // BYTEARRAY8
         case 't' -> pushHash(popTuple(marks.popInt())); // TUPLE
         case 0x85 -> pushHash(popTuple(stack.size() - 1)); // TUPLE1
-        // TUPLE2, STACK_GLOBAL, REDUCE, NEWOBJ
-        case 0x86, 0x93, 'R', 0x81 -> pushHash(popTuple(stack.size() - 2));
+        case 0x86 -> pushPair(stack.get(stack.size() - 2)); // TUPLE2
+        case 'R' -> pushCall(); // REDUCE
+        case 0x93, 0x81 -> pushHash(popTuple(stack.size() - 2)); // STACK_GLOBAL, NEWOBJ
         case 0x87, 0x92 -> pushHash(popTuple(stack.size() - 3)); // TUPLE3, NEWOBJ_EX
         case 'a', 'b' -> addItems(stack.size() - 1, 1, true); // APPEND, BUILD
         case 'e' -> addItems(marks.popInt(), 1, true); // APPENDS
@@ -127,6 +142,34 @@ final class PickleHasher {
         }
       }
     }
+  }
+
+  private void pushPair(@Nullable Node firstItem) {
+    pushHash(popTuple(stack.size() - 2));
+    stack.get(stack.size() - 1).firstItem = firstItem;
+  }
+
+  /** A pickle discards the result of a call {@code setter(object, state)} that fills an object. */
+  private void popState() {
+    Node call = stack.remove(stack.size() - 1);
+    Node target = stack.get(stack.size() - 1);
+    if (target.equals(call.firstItem)) {
+      target.hash = Hashing.combine(target.hash, call.hash);
+    }
+  }
+
+  private void pushCall() {
+    boolean fillsClass = CLASS_SETTER_HASHES.contains(stack.get(stack.size() - 2).hash);
+    pushPair(fillsClass ? null : stack.get(stack.size() - 1).firstItem);
+  }
+
+  /** Returns the hash of a pickled reference to a function. */
+  private static long hashFunction(String module, String functionName) {
+    byte[] names = (module + functionName).getBytes(StandardCharsets.US_ASCII);
+    PickleHasher hasher = new PickleHasher(names, index -> false);
+    hasher.pushContent(SHORT_BINUNICODE, module.length());
+    hasher.pushContent(SHORT_BINUNICODE, functionName.length());
+    return hasher.popTuple(0);
   }
 
   private void memoizeTop() {

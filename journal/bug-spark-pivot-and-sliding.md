@@ -1,0 +1,21 @@
+# `pivot`, `sliding` and exact samples kept values of lost records
+
+**Found by** a reviewer (a model), as a suspicion. Tests confirmed that, after a loss in a random shuffle, these jobs succeeded with values that Spark had collected from the old records:
+
+| Method | Embedded value | Recognized by |
+|---|---|---|
+| MLlib's `sliding` | The first elements of each partition | The class of the job's function, since `setCallSite` replaces the call site |
+| `sampleByKeyExact` | The threshold of each key | The job's scope |
+| `pivot` without a list of values | Its columns; a row with another value is dropped | The shape of the query that collects them |
+| `histogram` with a number of buckets (by reading; no test) | The minimum and maximum | The scope, or the name in PySpark's function |
+
+**Cause.** Each runs an ordinary action, which the plugin took for a result that goes to the user.
+
+**Fix.** These jobs now mark their shuffles as [embedded](bug-spark-embedded-content-rule.md). After `pivot` and `sliding`, [no later job](bug-spark-new-queries-after-change.md) is known to be free of the result:
+any new query may contain the columns, and a sliding RDD is older than its job.
+
+**Rejected.** Marking the shuffles of every finished job would cover all libraries, but would fail every rerun after a change, against P129.
+
+**Tests.** `EmbeddedResultIT.failsPivotWhoseColumnsWereCollectedFromOtherRows`, `failsExactSampleWhoseThresholdsWereComputedFromOtherRecords`, and `check_sliding` of `PySparkIT`.
+
+**Cost.** After a change, such jobs fail until the shuffled data is created again.

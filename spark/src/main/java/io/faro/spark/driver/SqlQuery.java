@@ -1,0 +1,110 @@
+package io.faro.spark.driver;
+
+import io.faro.spark.compat.SparkVersions;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
+import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.Sort;
+import org.apache.spark.sql.catalyst.plans.logical.UnaryNode;
+import org.apache.spark.sql.execution.QueryExecution;
+import org.apache.spark.sql.execution.QueryExecution$;
+import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.columnar.InMemoryRelation;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+
+/**
+ * The query for which a job runs. It reads no optimized or physical plan, because the thread that
+ * computes such a plan may hold its lock while it waits for the scheduler.
+ */
+final class SqlQuery {
+  private final QueryExecution execution;
+
+  private SqlQuery(QueryExecution execution) {
+    this.execution = execution;
+  }
+
+  static Optional<SqlQuery> findQuery(String executionId) {
+    return Optional.ofNullable(SQLExecution.getQueryExecution(Long.parseLong(executionId)))
+        .map(SqlQuery::new);
+  }
+
+  static long getNextId() {
+    return SparkVersions.getField(QueryExecution$.MODULE$, "_nextExecutionId", AtomicLong.class)
+        .get();
+  }
+
+  long getId() {
+    return execution.id();
+  }
+
+  /** Returns whether this is the query with which {@code pivot} finds its columns. */
+  boolean collectsPivotValues() {
+    return execution.logical() instanceof Sort sort
+        && sort.child() instanceof GlobalLimit limit
+        && limit.child() instanceof LocalLimit localLimit
+        && localLimit.child() instanceof Deduplicate
+        && limit.limitExpr() instanceof Literal rowCount
+        && Integer.valueOf(getMaxPivotValueCount() + 1).equals(rowCount.value());
+  }
+
+  private int getMaxPivotValueCount() {
+    // The declared type of the session differs between releases.
+    return SparkVersions.callGetter(execution, "sparkSession", SparkSession.class)
+        .sessionState()
+        .conf()
+        .dataFramePivotMaxValues();
+  }
+
+  /**
+   * Returns whether a top-k sort that runs its own job can only be this query's result. The
+   * optimizer may copy a side of a join into a subquery.
+   */
+  boolean returnsTopKSort() {
+    LogicalPlan plan = execution.analyzed();
+    return hasLimit(plan)
+        && !hasSubquery(plan)
+        && !plan.exists(node -> !(node instanceof UnaryNode) && hasLimit(node));
+  }
+
+  /** Returns whether each source is known to be a file, a constant, or a matching RDD. */
+  boolean readsOnly(Predicate<RDD<?>> filter) {
+    LogicalPlan plan = execution.withCachedData();
+    return !hasSubquery(plan)
+        && SparkVersions.getSequence(plan, "collectLeaves", LogicalPlan.class).stream()
+            .allMatch(leaf -> isAcceptedSource(leaf, filter));
+  }
+
+  private static boolean isAcceptedSource(LogicalPlan leaf, Predicate<RDD<?>> filter) {
+    return switch (leaf.nodeName()) {
+      case "Range", "LocalRelation", "OneRowRelation", "CTERelationRef", "HiveTableRelation" ->
+          true;
+      case "LogicalRelation" -> ((LogicalRelation) leaf).relation() instanceof HadoopFsRelation;
+      case "LogicalRDD", "ExternalRDD" ->
+          filter.test(SparkVersions.callGetter(leaf, "rdd", RDD.class));
+      case "InMemoryRelation" -> {
+        // The getter would take a lock, and build a missing RDD.
+        RDD<?> cache =
+            SparkVersions.getField(
+                ((InMemoryRelation) leaf).cacheBuilder(), "_cachedColumnBuffers", RDD.class);
+        yield cache != null && filter.test(cache);
+      }
+      default -> false;
+    };
+  }
+
+  private static boolean hasLimit(LogicalPlan plan) {
+    return plan.exists(GlobalLimit.class::isInstance);
+  }
+
+  private static boolean hasSubquery(LogicalPlan plan) {
+    return !SparkVersions.getSequence(plan, "subqueriesAll", Object.class).isEmpty();
+  }
+}
