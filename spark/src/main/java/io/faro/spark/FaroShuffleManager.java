@@ -107,12 +107,7 @@ public final class FaroShuffleManager extends SortShuffleManager {
     MapOutputs outputs = MapOutputs.load(faroHandle, range);
     if (faroHandle.getPlacement().isBuiltIn()) {
       return new FallbackReader<>(
-          faroHandle.dependency(),
-          serializers.getSerializer(faroHandle),
-          context,
-          outputs,
-          range,
-          metrics);
+          faroHandle, serializers.getSerializer(faroHandle), context, outputs, range, metrics);
     }
     return new FaroShuffleReader<>(createTaskShuffle(faroHandle, context), outputs, range, metrics);
   }

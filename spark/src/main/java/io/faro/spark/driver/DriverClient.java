@@ -2,7 +2,6 @@ package io.faro.spark.driver;
 
 import io.faro.client.Blocking;
 import io.faro.client.FaroException;
-import io.faro.client.MissingDataException;
 import io.faro.client.OutOfSpaceException;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.FetchFailures;
@@ -49,11 +48,11 @@ public final class DriverClient {
   }
 
   /** Returns when the driver has unregistered the lost map outputs, or cannot be reached. */
-  public void reportLoss(MissingDataException loss) {
+  public void reportLoss(long... attemptIds) {
     sendReport(
         new DriverEndpoint.LossReport(
-            loss.getShuffleId(),
-            Arrays.stream(loss.getAttemptIds()).boxed().collect(Collectors.toSet()),
+            handle.shuffleId(),
+            Arrays.stream(attemptIds).boxed().collect(Collectors.toSet()),
             context.stageId(),
             context.stageAttemptNumber(),
             TaskReport.listShuffleIds(context)));

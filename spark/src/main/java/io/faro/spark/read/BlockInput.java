@@ -122,7 +122,7 @@ final class BlockInput extends InputStream {
   }
 
   private AssertionError failFetch(MissingDataException cause) {
-    new DriverClient(shuffle.handle(), context).reportLoss(cause);
+    new DriverClient(shuffle.handle(), context).reportLoss(cause.getAttemptIds());
     int partition = layout.toSparkPartition(cause.getPartition());
     String message =
         "cannot read reduce partition %d, which is stored as partition %d: %s"
