@@ -2,9 +2,19 @@ package io.faro.storage;
 
 import java.nio.file.Path;
 
-/** A snapshot of one data directory. {@code storedBytes} counts blocks that are not deleted. */
+/**
+ * A snapshot of one data directory.
+ *
+ * @param storedBytes the blocks that are not deleted
+ * @param occupiedBytes what the segments take from {@code freeBytes}, deleted blocks included
+ */
 public record DiskStatus(
-    Path directory, State state, long capacityBytes, long freeBytes, long storedBytes) {
+    Path directory,
+    State state,
+    long capacityBytes,
+    long freeBytes,
+    long storedBytes,
+    long occupiedBytes) {
   /** Only a healthy disk counts toward reservations. */
   public enum State {
     HEALTHY,

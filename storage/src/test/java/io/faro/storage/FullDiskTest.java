@@ -51,6 +51,27 @@ class FullDiskTest extends StoreFixture {
     survivors.forEach(stored -> assertBlocks(readAll(stored.shuffle()), BLOCKS));
   }
 
+  @Test
+  void occupiedBytesFollowTheSegmentFilesThroughDeletionsAndARestart() {
+    open();
+    for (int index = 0; index < 20; index++) {
+      append(new ShuffleKey(index % 2, index), BLOCKS);
+    }
+    store.flushAll().join();
+    store.deleteApplication(0);
+    waitUntil(() -> getOccupiedBytes() == getSegmentBytes());
+    assertThat(getOccupiedBytes()).isGreaterThan(store.getStatistics().storedBytes());
+
+    restart();
+    waitUntil(() -> getOccupiedBytes() == getSegmentBytes());
+    store.deleteApplication(1);
+    waitUntil(() -> getOccupiedBytes() == 0);
+  }
+
+  private long getOccupiedBytes() {
+    return store.listDisks().stream().mapToLong(DiskStatus::occupiedBytes).sum();
+  }
+
   /** Appends small shuffles of all applications in turn, until little space is left. */
   private void fillDisks() {
     for (int index = 0; store.getAvailableBytes() > 100_000; index++) {

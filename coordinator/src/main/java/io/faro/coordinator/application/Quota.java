@@ -57,7 +57,11 @@ final class Quota {
   private long recordDiskBytes(ServerRecord server) {
     List<DiskReport> disks = membership.getActivity(server).getHeartbeat().getLoad().getDisksList();
     long reportedBytes =
-        disks.stream().mapToLong(disk -> disk.getStoredBytes() + disk.getFreeBytes()).sum();
+        disks.stream()
+            .mapToLong(
+                disk ->
+                    Math.max(disk.getStoredBytes(), disk.getOccupiedBytes()) + disk.getFreeBytes())
+            .sum();
     long changeBytes = reportedBytes - server.getDiskBytes();
     boolean complete = !disks.isEmpty() && disks.stream().noneMatch(DiskReports::hasFailed);
     if ((complete ? Math.abs(changeBytes) : changeBytes)

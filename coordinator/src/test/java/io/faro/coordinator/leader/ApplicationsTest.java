@@ -517,6 +517,15 @@ class ApplicationsTest {
   }
 
   @Test
+  void deletedBlocksThatAwaitCompactionDoNotLowerTheQuota() {
+    server.disk =
+        server.disk.toBuilder().setStoredBytes(400).setOccupiedBytes(700).setFreeBytes(300).build();
+    cluster.runSeconds(3);
+
+    assertLease(0, 1_000);
+  }
+
+  @Test
   void quotaIgnoresAFailedDiskButNotARemovedServer() {
     server.disk = DiskReport.newBuilder().setState("failed").build();
     cluster.runSeconds(3);

@@ -54,7 +54,8 @@ public record ServerStatus(
               .setState(disk.state().name().toLowerCase(Locale.ROOT))
               .setCapacityBytes(disk.capacityBytes())
               .setFreeBytes(disk.freeBytes())
-              .setStoredBytes(disk.storedBytes()));
+              .setStoredBytes(disk.storedBytes())
+              .setOccupiedBytes(disk.occupiedBytes()));
     }
     return load.build();
   }

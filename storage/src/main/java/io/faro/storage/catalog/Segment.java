@@ -37,6 +37,9 @@ public final class Segment {
   private long deadBytes;
   private int damagedRunCount;
 
+  /** It is in the {@link SegmentTable}. */
+  private boolean listed;
+
   /** Recovery could not list the runs after {@link #length}. */
   private boolean unscanned;
 
@@ -86,7 +89,15 @@ public final class Segment {
   }
 
   public void setLength(long length) {
+    if (listed) {
+      disk.segmentBytes += length - this.length;
+    }
     this.length = length;
+  }
+
+  void setListed(boolean newListed) {
+    disk.segmentBytes += (newListed ? length : 0) - (listed ? length : 0);
+    listed = newListed;
   }
 
   public long getLiveBytes() {

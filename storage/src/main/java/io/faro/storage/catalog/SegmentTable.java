@@ -30,16 +30,20 @@ public final class SegmentTable {
   public void add(Segment segment) {
     segmentsByDisk.computeIfAbsent(segment.getDisk(), disk -> new LinkedHashSet<>()).add(segment);
     segment.getDisk().segmentCount++;
+    segment.setListed(true);
   }
 
   public void remove(Segment segment) {
     segmentsByDisk.getOrDefault(segment.getDisk(), new LinkedHashSet<>()).remove(segment);
     segment.getDisk().segmentCount--;
+    segment.getDisk().freedBytes += segment.getLength();
+    segment.setListed(false);
   }
 
   /** Forgets the segments of a disk that is detached. Their files stay. */
   public void removeAll(Disk disk) {
     appendableSegments.removeIf(segment -> segment.getDisk().equals(disk));
+    getSegments(disk).forEach(segment -> segment.setListed(false));
     segmentsByDisk.remove(disk);
   }
 

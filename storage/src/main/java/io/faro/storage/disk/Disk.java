@@ -76,6 +76,13 @@ public final class Disk {
   public int damagedRunCount;
 
   public long storedBytes;
+
+  /** The length of its segments. */
+  public long segmentBytes;
+
+  /** The length of the segments that were deleted since the free space was read. */
+  public long freedBytes;
+
   public int segmentCount;
   public long writingBytes;
   public long lastBatchNumber;
@@ -238,7 +245,12 @@ public final class Disk {
 
   DiskStatus getStatus(boolean storeFull) {
     return new DiskStatus(
-        directory, getState(storeFull), space.capacityBytes(), space.freeBytes(), storedBytes);
+        directory,
+        getState(storeFull),
+        space.capacityBytes(),
+        space.freeBytes(),
+        storedBytes,
+        segmentBytes + freedBytes);
   }
 
   /** Detects a hang, refreshes the free space, and probes a failed disk now and then. */
@@ -414,6 +426,7 @@ public final class Disk {
             context.reportSpaceFreed();
           }
           space = current;
+          freedBytes = 0;
         });
   }
 
