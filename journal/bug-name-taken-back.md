@@ -27,7 +27,7 @@ Any successor may be rolled back to 0.2.0, so for each such request of the repla
 A process of 0.2.1 on disks without the file could add its disk ids, but a successor of 0.2.0 never told the leader its own, and one that has stored no block leaves nothing else to compare.
 The leader takes the likelier history: it refuses the former address, and accepts a new one, which every restarted Kubernetes pod has. `SuccessionWithoutMapTest` has both requests twice, once as an expected failure.
 
-**Under a leader before 0.2.1,** only that leader's code could help. It gives the name to any process while it has no live heartbeat. The old host could read the map first, and would find its id at an unknown address
+**Under a leader before 0.2.1,** no fix exists. A replaced host that runs 0.2.0 too executes no code that a later release can change. For a later host, only that leader's code could help. It gives the name to any process while it has no live heartbeat. The old host could read the map first, and would find its id at an unknown address
 with a higher epoch. A rightful server sees the same if it ran an earlier version, or crashed, at another address in between, and must not lock itself out
 (`EarlierLeaderTest.replacedHostDoesNotTakeItsNameBack`, expected to fail). By the code, a displaced server of 0.2.1 learns of it from its peers and copies its blocks to the members.
 

@@ -166,7 +166,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
     state.storeEvents.markReported(request.getLossCount());
-    state.stopToken.markReported(request.getResumeCount(), response.getRecordsResumeCount());
+    if (state.stopToken.markReported(request.getResumeCount(), response.getRecordsResumeCount())) {
+      state.storeEvents.requestRepair();
+    }
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
     ClusterMap map =

@@ -42,7 +42,7 @@ final class DrainActions implements DrainController.Actions {
 
   @Override
   public CompletableFuture<Void> flush(boolean exiting) {
-    long stopToken = state.stopToken.use(exiting);
+    long stopToken = state.stopToken.use(exiting, state.storeEvents.getLossCount());
     checkpointToken = stopToken;
     return limitWait(state.handlers.pushes.getIdleFuture(), ADMITTED_PUSH_TIMEOUT)
         .thenCompose(ignored -> state.store.stop(stopToken));
@@ -63,9 +63,10 @@ final class DrainActions implements DrainController.Actions {
     state.stopToken.revoke();
     return heartbeatSender
         .get()
+        .thenComposeAsync(ignored -> reportLosses(), state.loop)
         .thenComposeAsync(
             ignored ->
-                state.stopToken.isReported()
+                state.stopToken.isReported() && state.storeEvents.isEveryLossReported()
                     ? state.store.resume()
                     : CompletableFuture.failedFuture(
                         new IllegalStateException(
@@ -83,6 +84,12 @@ final class DrainActions implements DrainController.Actions {
         .thenCompose(ignored -> responsesSent)
         .thenCompose(ignored -> updateCheckpoint())
         .whenCompleteAsync((ignored, failure) -> onExit.run(), state.loop);
+  }
+
+  private CompletableFuture<Void> reportLosses() {
+    return state.storeEvents.isEveryLossReported()
+        ? CompletableFuture.completedFuture(null)
+        : heartbeatSender.get();
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.faro.server;
 
 /**
- * What the checkpoint of a planned stop names: the incarnation plus the number of its earlier
- * drains that it resumed from. The coordinators accept only the last one as complete. A leader
- * before 0.2.1 accepts the incarnation alone, so under it only the checkpoint of the exit names a
- * token. Confined to the control loop.
+ * What the checkpoint of a planned stop names. That of the exit names the incarnation, which a
+ * leader of any version accepts as complete. That of a drain which may resume adds the number of
+ * the drain and the loss count, and a leader accepts only the last sum. Under a leader before 0.2.1, which counts no
+ * resumes, it names no token. Confined to the control loop.
  */
 final class StopToken {
   /** Names no planned stop, so that the next start is that after a crash. */
@@ -22,18 +22,21 @@ final class StopToken {
 
   /** Returns the token of an exit. */
   long get() {
-    return leaderCountsResumes ? incarnation + resumeCount : incarnation;
+    return incarnation;
   }
 
   /**
    * Returns the token for a checkpoint, from which the process may resume unless {@code exiting}.
    */
-  long use(boolean exiting) {
-    if (!exiting && !leaderCountsResumes) {
+  long use(boolean exiting, long lossCount) {
+    if (exiting) {
+      return get();
+    }
+    if (!leaderCountsResumes) {
       return NONE;
     }
     used = true;
-    return get();
+    return incarnation + resumeCount + 1 + lossCount;
   }
 
   /** Replaces the token if a checkpoint may name it. */
@@ -46,10 +49,15 @@ final class StopToken {
     return resumeCount;
   }
 
-  /** A leader has answered a heartbeat with {@code count}, which it has {@code recorded} or not. */
-  void markReported(long count, boolean recorded) {
+  /**
+   * A leader has answered a heartbeat with {@code count}, which it has {@code recorded} or not.
+   * Returns whether it has ignored a revocation, which only a higher loss count can then record.
+   */
+  boolean markReported(long count, boolean recorded) {
+    boolean ignored = !recorded && count > reportedCount;
     reportedCount = count;
     leaderCountsResumes = recorded;
+    return ignored;
   }
 
   /** Returns whether a leader has been told of the current token. */

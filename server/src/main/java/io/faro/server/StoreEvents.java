@@ -71,7 +71,7 @@ final class StoreEvents implements BlockStore.Listener {
   }
 
   /** The coordinator raises this server's repair epoch whenever the count rises. */
-  private void requestRepair() {
+  void requestRepair() {
     lossCount.incrementAndGet();
     loop.execute(() -> lossHandler.run());
   }

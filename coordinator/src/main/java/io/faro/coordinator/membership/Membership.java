@@ -558,12 +558,11 @@ public final class Membership {
             server, request, state.getCluster().getFormerMembersList());
     SuccessionCheck.checkSuccession(server, request, replaced, mayBeServing(server), unheard);
     long lastIncarnation = server.getRegistration().getIncarnation();
-    long stopToken = lastIncarnation + server.getRegistration().getResumeCount();
     ServerRecord.Builder updated =
         server.toBuilder()
             .setRegistration(request)
             .setPreviousIncarnation(lastIncarnation)
-            .setCleanStart(request.getRecoveredIncarnation() == stopToken)
+            .setCleanStart(SuccessionCheck.isCleanStart(server, request))
             .setLossCount(0)
             .setDead(false)
             .setDrained(false);

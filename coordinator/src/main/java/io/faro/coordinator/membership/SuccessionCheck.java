@@ -53,8 +53,10 @@ final class SuccessionCheck {
   /** Returns whether {@code request} has recovered the planned stop of the registered process. */
   static boolean isCleanStart(ServerRecord server, RegisterServerRequest request) {
     RegisterServerRequest registered = server.getRegistration();
-    return request.getRecoveredIncarnation()
-        == registered.getIncarnation() + registered.getResumeCount();
+    long exitToken = registered.getIncarnation();
+    long lastDrainToken = exitToken + registered.getResumeCount() + 1 + server.getLossCount();
+    return request.getRecoveredIncarnation() == exitToken
+        || request.getRecoveredIncarnation() == lastDrainToken;
   }
 
   /** Only a later process can have raised the repair epoch beyond the map of an earlier one. */

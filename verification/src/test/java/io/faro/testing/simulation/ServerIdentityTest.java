@@ -352,6 +352,20 @@ class ServerIdentityTest extends SimulationTestBase {
     assertThat(monitor.getCheckedBlockCount()).isOne();
   }
 
+  @Test
+  void powerLossUnderALaterMaintenanceLockStartsNoRepair() {
+    startApplication(Topology.withoutRacks(3));
+    cluster.acquireLock(server);
+    cluster.releaseLock(server);
+    cluster.acquireLock(server);
+
+    server.losePower();
+    cluster.releaseLock(server);
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.getStatus(server).getRepairEpoch()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void diskCopyFromBeforeAnUnregisteredProcessStartsARepair(boolean cutOffFromPeers) {
