@@ -144,7 +144,8 @@ final class ServerComponents {
 
   void setClusterMap(ClusterMap map) {
     clusterMap = map;
-    handlers.setClusterMap(map);
+    // After a crash, the saved map gives clients the addresses until a leader answers.
+    handlers.setClusterMap(map.getVersion() == 0 ? confirmedMap.get() : map);
     cacheHandoff.setClusterMap(map, identity.serverId());
     forwarder.setClusterMap(map, identity.serverId());
     // A decommission must stop admitting pushes before its copy can count as complete.

@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server id denotes one history of disks, and a write to any other is noticed. */
@@ -184,6 +185,43 @@ class ServerIdentityTest extends SimulationTestBase {
     writeInNewExecutor(handle);
 
     assertThat(cluster.listBlocks(server, handle.getKey(), 1).get(0).size()).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void serversThatCrashWithoutCoordinatorsServeReadsAndWrites(Durability durability) {
+    startApplication(Topology.withoutRacks(3));
+    ShuffleHandle handle = registerShuffle(durability);
+    Shuffle earlierShuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    cluster.coordinators.killAll();
+    cluster.getServers().forEach(SimulatedServer::losePower);
+    runSeconds(10);
+
+    Shuffle shuffle = writeInNewExecutor(handle);
+    server.losePower();
+    runSeconds(10);
+
+    assertThat(List.of(earlierShuffle, shuffle)).map(driver::readShuffle).containsOnly("text");
+    cluster.coordinators.electLeader();
+    cluster.waitUntilHealthy();
+    assertThat(cluster.getServers())
+        .filteredOn(holder -> cluster.listBlocks(holder, handle.getKey(), 1).get(0).size() > 0)
+        .hasSize(durability == Durability.DISK ? 1 : 2);
+  }
+
+  @Test
+  void readerFindsAMovedServerAfterItsPeersHaveCrashedWithoutCoordinators() {
+    startApplication(Topology.withoutRacks(3));
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    server.changeAddressAtNextStart();
+    cluster.stopServer(server);
+    cluster.waitUntilHealthy();
+    runSeconds(2);
+    cluster.coordinators.killAll();
+    cluster.getServers().stream().skip(1).forEach(SimulatedServer::losePower);
+    runSeconds(10);
+
+    assertThat(new SimulatedClient(cluster, "reader").readShuffle(shuffle)).isEqualTo("text");
   }
 
   @Test
