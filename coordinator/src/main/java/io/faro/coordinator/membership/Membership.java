@@ -535,6 +535,10 @@ public final class Membership {
         && activitiesById.values().stream().noneMatch(ServerActivity::hasHeartbeat)) {
       serverId += InitialStates.computeServerIdGap(clock.getEpochMillis());
     }
+    if (serverId > MAX_SERVER_ID) {
+      throw Checks.newPreconditionFailure(
+          "the next server id %d exceeds the maximum of %d".formatted(serverId, MAX_SERVER_ID));
+    }
     serverIdIssued = true;
     writer.writeCluster(state.getCluster().toBuilder().setNextServerId(serverId + 1));
     return serverId;

@@ -99,6 +99,20 @@ class ServerRemovalTest {
   }
 
   @Test
+  void newServerGetsNoIdAboveTheMaximum() {
+    FakeServer last = new FakeServer(cluster, "last");
+    last.serverId = 1_000_000;
+    last.start();
+    cluster.runSeconds(15);
+    RegisterServerRequest request = new FakeServer(cluster, "new").newRegistration().build();
+
+    cluster.assertRefused(
+        leader -> leader.membership.registerServer(request),
+        ERROR_CODE_FAILED_PRECONDITION,
+        "exceeds the maximum of 1000000");
+  }
+
+  @Test
   void delayedRegistrationOfACrashedProcessDoesNotEndTheRunningOne() {
     FakeServer server = cluster.servers.get(1);
     RegisterServerRequest delayed = server.newRegistration().setIncarnation(7).build();
