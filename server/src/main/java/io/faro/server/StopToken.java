@@ -3,8 +3,8 @@ package io.faro.server;
 /**
  * What the checkpoint of a planned stop names. That of the exit names the incarnation, which a
  * leader of any version accepts as complete. That of a drain which may resume adds the number of
- * the drain and the loss count, and a leader accepts only the last sum. Under a leader before 0.2.1, which counts no
- * resumes, it names no token. Confined to the control loop.
+ * the drain and the loss count, and a leader accepts only the last sum. Under a leader before
+ * 0.2.1, which counts no resumes, it names no token. Confined to the control loop.
  */
 final class StopToken {
   /** Names no planned stop, so that the next start is that after a crash. */

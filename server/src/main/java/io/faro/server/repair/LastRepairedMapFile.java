@@ -20,9 +20,12 @@ public final class LastRepairedMapFile {
     this.file = new ClusterMapFile(platform, files, store, "cluster-map", /* sync= */ false);
   }
 
-  /** Returns the map of the planned stop that the store recovered, or the empty map. */
+  /**
+   * Returns the map of the last planned stop, or the empty map after a crash. If the store lacks
+   * blocks of that stop, the registration raises this server's repair epoch beyond the map.
+   */
   public CompletableFuture<ClusterMap> load() {
-    return file.load(store.getRecoveryResult().recoveredIncarnation());
+    return file.load(store.getRecoveryResult().stoppedIncarnation());
   }
 
   /** Replaces the saved map. The empty map makes the next incarnation check every group. */

@@ -90,6 +90,7 @@ public final class Recovery {
                 new RecoveryResult(
                     identity,
                     stoppedIncarnation,
+                    findNewestCheckpoint(found).stoppedIncarnation(),
                     restoredBuffer,
                     blockCount,
                     storedBytes,

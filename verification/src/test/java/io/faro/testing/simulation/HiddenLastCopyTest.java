@@ -21,6 +21,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status while a failed disk has a block whose other copy is lost. */
 class HiddenLastCopyTest extends SimulationTestBase {
@@ -129,9 +130,25 @@ class HiddenLastCopyTest extends SimulationTestBase {
   }
 
   @Test
-  void repairOfAFailedDiskAloneFinishesWithoutIt() {
+  void statusCountsAMissingDiskAfterACrash() {
+    survivor.getDisks().setCondition(failedDirectory, Condition.ALL_FAILS);
+    survivor.losePower();
+    otherHolder.erase(Duration.ofSeconds(1));
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getStatus(survivor).getRepairCheckPending()).isFalse();
+    assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairOfAFailedDiskAloneFinishesWithoutIt(boolean restarts) {
     survivor.getDisks().setCondition(failedDirectory, Condition.ALL_FAILS);
     cluster.scheduler.runFor(Duration.ofSeconds(30));
+    if (restarts) {
+      restartSurvivor();
+      cluster.scheduler.runFor(Duration.ofSeconds(30));
+    }
 
     assertThat(cluster.getStatus(survivor).getRepairEpoch()).isPositive();
     assertThat(cluster.findHealthProblem(cluster.listServerStatuses())).isEmpty();
