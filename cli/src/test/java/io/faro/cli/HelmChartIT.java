@@ -110,6 +110,26 @@ class HelmChartIT {
   }
 
   @Test
+  void doesNotWaitForAPodWhoseDeletionIsNeverConfirmed() throws Exception {
+    runChecked(
+        "helm install stuck " + CHART + " --no-hooks --set image=faro --set server.replicas=3");
+    runChecked("kubectl wait pod stuck-server-0 --for create --timeout 3m");
+    // The finalizer keeps the pod terminating, as a node without power does.
+    runChecked(
+        "kubectl patch pod stuck-server-0 -p {\"metadata\":{\"finalizers\":[\"example.com/hold\"]}}");
+    runChecked(
+        "helm upgrade stuck "
+            + CHART
+            + " --no-hooks --reuse-values --set server.javaOptions=-Xmx2g");
+
+    kubernetes.runCommand("RELEASE=stuck " + CHART.resolve("files/upgrade-pods")).assertSuccess();
+
+    assertThat(
+            runChecked("kubectl get pod stuck-server-0 -o jsonpath={.metadata.deletionTimestamp}"))
+        .isNotBlank();
+  }
+
+  @Test
   void refusesFewerServersWhileOneOfTheOthersIsAMember(@TempDir Path directory) throws Exception {
     runChecked("helm install fewer " + CHART + " --no-hooks --set image=faro");
     assertThat(runChecked("helm get hooks fewer"))

@@ -5,6 +5,7 @@ import static io.faro.cli.support.Waits.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.node.ServerMain;
@@ -27,6 +28,8 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -197,6 +200,28 @@ class UpgradeIT {
   }
 
   @Test
+  void crashesUndoTheUpgradeOfACoordinatorThatDoesNotListItsPeers() throws Exception {
+    try (LocalCluster cluster = startCluster(3)) {
+      Builds.install(cluster.getDirectory().getVersionsDirectory(), NEW);
+      runAdmin(cluster, "upgrade start --target-version " + NEW + " --wait").assertSuccess();
+      // The last one to restart has the most of its trial left.
+      LocalNode coordinator =
+          Collections.max(
+              cluster.getCoordinators(),
+              Comparator.comparing(
+                  node -> node.findProcess().orElseThrow().info().startInstant().orElseThrow()));
+      Map<String, String> options = PropertiesFiles.read(coordinator.getConfigurationFile());
+      options.remove("coordinators");
+      PropertiesFiles.write(coordinator.getConfigurationFile(), options);
+
+      crashThreeTimes(coordinator);
+
+      assertThat(coordinator.getConfigurationFile().resolveSibling("ready-version"))
+          .hasContent(OLD);
+    }
+  }
+
+  @Test
   void hostThatBootsAfterARollbackLeavesTheRejectedVersion() throws Exception {
     try (LocalCluster cluster = startCluster(1)) {
       Path versionsDirectory = cluster.getDirectory().getVersionsDirectory();
@@ -258,14 +283,17 @@ class UpgradeIT {
 
   /** Returns the versions afterwards. */
   private static List<String> crashServerThreeTimes(LocalCluster cluster) throws Exception {
-    LocalNode server = cluster.getServers().get(0);
-    for (int crashCount = 0; crashCount < 3; crashCount++) {
-      await().until(server::isReady);
-      server.findProcess().ifPresent(Processes::kill);
-    }
-    await().until(server::isReady);
+    crashThreeTimes(cluster.getServers().get(0));
     cluster.awaitServing();
     return getServerVersions(cluster);
+  }
+
+  private static void crashThreeTimes(LocalNode node) {
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      await().until(node::isReady);
+      node.findProcess().ifPresent(Processes::kill);
+    }
+    await().until(node::isReady);
   }
 
   @Test

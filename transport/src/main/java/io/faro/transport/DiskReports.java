@@ -14,6 +14,11 @@ public final class DiskReports {
     return FAILED_STATES.contains(disk.getState());
   }
 
+  /** Returns whether {@code disk} works, and is not being drained. */
+  public static boolean isInService(DiskReport disk) {
+    return disk.getState().equals("healthy") || isFull(disk);
+  }
+
   public static boolean isHung(DiskReport disk) {
     return disk.getState().equals("hung");
   }

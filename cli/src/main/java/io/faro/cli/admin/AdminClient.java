@@ -54,9 +54,7 @@ public final class AdminClient implements AutoCloseable {
   /** Calls the server or coordinator at {@code address} once. */
   public <Q extends MessageLite, R extends MessageLite> R callNode(
       Address address, Method<Q, R> method, Q request) {
-    RpcConnection connection =
-        awaitResponse(rpcClient.connect(address, Notification.Listener.NONE));
-    return callAndClose(connection, method, request);
+    return callAndClose(openConnection(rpcClient, address), method, request);
   }
 
   /** Calls {@code server} of the cluster {@code clusterId} once, and no other at its address. */
@@ -65,9 +63,7 @@ public final class AdminClient implements AutoCloseable {
     RpcClient boundClient =
         new RpcClient(
             platform, network, () -> rpcClient.credential().get().bindToCluster(clusterId));
-    RpcConnection connection =
-        awaitResponse(
-            boundClient.connect(Address.parse(server.getAddress()), Notification.Listener.NONE));
+    RpcConnection connection = openConnection(boundClient, Address.parse(server.getAddress()));
     if (connection.getServerId() != server.getServerId()) {
       connection.close();
       throw new RpcException(
@@ -95,6 +91,16 @@ public final class AdminClient implements AutoCloseable {
     coordinatorClient.close();
     network.close();
     platform.close();
+  }
+
+  /**
+   * Tries twice, because only a failed handshake shows that a node needs the JDK's TLS provider.
+   */
+  private static RpcConnection openConnection(RpcClient client, Address address) {
+    return awaitResponse(
+        client
+            .connect(address, Notification.Listener.NONE)
+            .exceptionallyCompose(failure -> client.connect(address, Notification.Listener.NONE)));
   }
 
   private <Q extends MessageLite, R extends MessageLite> R callAndClose(

@@ -3,6 +3,7 @@ package io.faro.cli.supervisor;
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.coordinator.config.CoordinatorOptions;
+import io.faro.coordinator.raft.StoredPeers;
 import io.faro.core.Address;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;
@@ -78,7 +79,9 @@ final class TargetVersionLookup {
                           : CoordinatorOptions.CLUSTER_KEY_FILE))
               .issue(Principal.of(role));
       List<Address> coordinators =
-          configuration.get(server ? ServerOptions.COORDINATORS : CoordinatorOptions.COORDINATORS);
+          server
+              ? configuration.get(ServerOptions.COORDINATORS)
+              : StoredPeers.readAddresses(configuration.get(CoordinatorOptions.DATA_DIR));
       // Each member of a silent minority delays the call.
       Duration timeout =
           TIMEOUT.plus(RpcConnection.SILENCE_TIMEOUT.multipliedBy(coordinators.size() / 2));

@@ -12,9 +12,11 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
+import io.faro.transport.DiskReports;
 import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
+import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.DrainOrder;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.HeartbeatRequest;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -135,6 +138,12 @@ public final class MaintenanceLocks {
         removeLock(lock);
       } else {
         putLock(lock.toBuilder().setReleasing(true).build());
+        Optional<String> diskLoss = findDiskLoss(lock);
+        if (diskLoss.isPresent()) {
+          throw Checks.newPreconditionFailure(
+              "%s; repair it, or accept the loss with 'faro maintenance release --force --lock %s'"
+                  .formatted(diskLoss.get(), lock.getLockId()));
+        }
         blockingReason = advanceRelease(lock);
       }
     } else if (!request.getForce()) {
@@ -294,7 +303,11 @@ public final class MaintenanceLocks {
           "lock '%s' is renewed, but %s restarted under it and may not be stopped; release it first"
               .formatted(lockId, restartedNames));
     }
-    editLockedServers(lockId, entry -> newLockedServer(getServer(entry.getServerId())));
+    editLockedServers(
+        lockId,
+        entry ->
+            entry.setIncarnation(
+                getServer(entry.getServerId()).getRegistration().getIncarnation()));
   }
 
   private void editLockedServers(String lockId, UnaryOperator<LockedServer.Builder> edit) {
@@ -318,12 +331,30 @@ public final class MaintenanceLocks {
   /** Ends {@code lock} if all its servers pass verification, or returns why one has not. */
   private Optional<String> advanceRelease(LockRecord lock) {
     Optional<String> obstacle =
-        findVerificationObstacle(listServerIds(lock).stream().map(this::getServer).toList());
+        findVerificationObstacle(listServerIds(lock).stream().map(this::getServer).toList())
+            .or(() -> findDiskLoss(lock));
     if (obstacle.isEmpty()) {
       LOG.info("Lock {} is released", lock.getLockId());
       removeLock(lock);
     }
     return obstacle;
+  }
+
+  /** The probe passes without such a disk, and the same maintenance may break it on every host. */
+  private Optional<String> findDiskLoss(LockRecord lock) {
+    for (LockedServer entry : lock.getServersList()) {
+      ServerRecord server = getServer(entry.getServerId());
+      List<String> lostPaths =
+          listDiskPaths(server, DiskReports::hasFailed).stream()
+              .filter(entry.getWorkingDisksList()::contains)
+              .toList();
+      if (!lostPaths.isEmpty() && verifier.verify(server).equals(VerificationResult.PASSED)) {
+        return Optional.of(
+            "server '%s' has lost %s under its lock"
+                .formatted(Membership.getName(server), lostPaths));
+      }
+    }
+    return Optional.empty();
   }
 
   /** A lock also ends by expiry or force, so its absence says nothing about its servers. */
@@ -457,10 +488,18 @@ public final class MaintenanceLocks {
     return "lock-" + Membership.getId(servers.get(0));
   }
 
-  private static LockedServer.Builder newLockedServer(ServerRecord server) {
+  private LockedServer.Builder newLockedServer(ServerRecord server) {
     return LockedServer.newBuilder()
         .setServerId(Membership.getId(server))
-        .setIncarnation(server.getRegistration().getIncarnation());
+        .setIncarnation(server.getRegistration().getIncarnation())
+        .addAllWorkingDisks(listDiskPaths(server, DiskReports::isInService));
+  }
+
+  private List<String> listDiskPaths(ServerRecord server, Predicate<DiskReport> condition) {
+    return membership.getActivity(server).getHeartbeat().getLoad().getDisksList().stream()
+        .filter(condition)
+        .map(DiskReport::getPath)
+        .toList();
   }
 
   private static List<Integer> listServerIds(LockRecord lock) {

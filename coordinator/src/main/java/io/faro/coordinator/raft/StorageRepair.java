@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,20 +100,9 @@ final class StorageRepair {
     }
   }
 
-  /** Ratis writes this file once it has applied a configuration; a joining member lacks it. */
   private boolean hasPeers() {
-    Path file = logDirectory.resolve("raft-meta.conf");
-    try {
-      return Files.notExists(file)
-          || LogEntryProto.parseFrom(Files.readAllBytes(file))
-                  .getConfigurationEntry()
-                  .getPeersCount()
-              > 1;
-    } catch (IOException e) {
-      // Ratis ignores an unreadable file, and finds the configuration in the log.
-      LOG.warn("Cannot read {}: {}", file, e.toString());
-      return false;
-    }
+    Path file = logDirectory.resolve(StoredPeers.FILE_NAME);
+    return Files.notExists(file) || StoredPeers.readPeers(file).size() > 1;
   }
 
   private static long parseFirstIndex(Path segment) {

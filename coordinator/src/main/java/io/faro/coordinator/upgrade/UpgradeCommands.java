@@ -2,6 +2,7 @@ package io.faro.coordinator.upgrade;
 
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.maintenance.MaintenanceLocks;
+import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.LockRecord;
 import io.faro.coordinator.proto.LockedServer;
@@ -253,11 +254,15 @@ public final class UpgradeCommands {
   /**
    * Returns the version that a process must start with: the target of a step that is restarting, or
    * of any unfinished rollback step, whose process may be unable to start and receive a drain
-   * order.
+   * order. A dead server with the finalized version keeps it, unless this plan has ordered another.
    */
   public TargetVersionResponse getTargetVersion(TargetVersionRequest request) {
     UpgradeStatus status = state.getUpgrade().getStatus();
     TargetVersionResponse.Builder response = TargetVersionResponse.newBuilder();
+    if (isSkippedWithFinalizedVersion(request.getName(), status)) {
+      // Its host may still have the order of an upgrade that was rolled back.
+      response.setTargetVersion(status.getFinalizedVersion());
+    }
     for (UpgradeStep step : status.getStepsList()) {
       if (step.getName().equals(request.getName())
           && (step.getState() == StepState.STEP_STATE_RESTARTING
@@ -266,6 +271,16 @@ public final class UpgradeCommands {
       }
     }
     return response.build();
+  }
+
+  private boolean isSkippedWithFinalizedVersion(String name, UpgradeStatus status) {
+    return state.getServers().stream()
+            .filter(server -> Membership.getName(server).equals(name) && server.getDead())
+            .anyMatch(
+                server ->
+                    server.getRegistration().getVersion().equals(status.getFinalizedVersion()))
+        && status.getStepsList().stream()
+            .noneMatch(step -> step.getName().equals(name) && step.getDrainedIncarnation() != 0);
   }
 
   /** A process that was ordered to change its version, and is not verified, restarts first. */

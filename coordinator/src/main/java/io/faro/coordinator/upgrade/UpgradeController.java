@@ -142,7 +142,7 @@ public final class UpgradeController {
         step.setState(StepState.STEP_STATE_PENDING)
             .clearDrainedIncarnation()
             .clearEarlierOrderPending();
-      } else if (timedOut && server.getDead() && step.getEarlierOrderPending()) {
+      } else if (timedOut && !membership.isLive(server) && step.getEarlierOrderPending()) {
         // It failed before the rollback, and its supervisor asks for the version at its next start.
         step.setState(StepState.STEP_STATE_SKIPPED).setDetail("it is dead");
       } else {

@@ -14,6 +14,8 @@ import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.WriteRefusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MaintenanceLocksTest {
   private final FakeCluster cluster = new FakeCluster(21);
@@ -40,6 +42,30 @@ class MaintenanceLocksTest {
     assertThat(cluster.getStatus().getLocksList()).isEmpty();
     assertThat(release("s1").getReleased()).isTrue();
     assertThat(cluster.getStatus(server).getRepairEpoch()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"healthy", "failed"})
+  void releaseFailsOnlyForADiskThatWorkedBeforeTheLock(String earlierState) {
+    server.disk = server.disk.toBuilder().setPath("/ssd").setState(earlierState).build();
+    cluster.runSeconds(2);
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.terminate();
+    server.disk = server.disk.toBuilder().setState("missing").build();
+    server.start();
+    cluster.failOver();
+    cluster.runSeconds(5);
+    release("s1");
+    cluster.runSeconds(2);
+
+    if (earlierState.equals("healthy")) {
+      assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' has lost [/ssd]");
+      assertThat(acquire("s2").hasLock()).isFalse();
+      server.disk = server.disk.toBuilder().setState("healthy").build();
+      cluster.runSeconds(2);
+    }
+    assertThat(release("s1").getReleased()).isTrue();
   }
 
   @Test

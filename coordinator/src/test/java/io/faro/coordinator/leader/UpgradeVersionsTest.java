@@ -166,6 +166,33 @@ class UpgradeVersionsTest {
   }
 
   @Test
+  void rollbackDuringTheWaveOfADeadHostSkipsIt() {
+    start("2", 1);
+    cluster.servers.get(1).restartDelay = Duration.ofDays(1);
+    resume();
+    rollBack();
+    cluster.runSeconds(400);
+
+    assertThat(getUpgrade().getState()).isEqualTo(UpgradeState.UPGRADE_STATE_COMPLETED);
+    assertThat(first.version).isEqualTo("1");
+  }
+
+  @Test
+  void hostThatBootsAfterARollbackAndARollingRestartLeavesTheRejectedVersion() {
+    first.restartDelay = Duration.ofSeconds(1_200);
+    start("2", 0);
+    cluster.runSeconds(400);
+    rollBack();
+    cluster.runSeconds(400);
+    start("", 0);
+    assertThat(first.running).isFalse();
+    cluster.runSeconds(400);
+
+    assertThat(first.running).isTrue();
+    assertVersions("1");
+  }
+
+  @Test
   void noWaveStartsAfterAServerHasReturnedToThePreviousVersion() {
     start("2", 1);
     first.terminate();
