@@ -1,0 +1,11 @@
+# A rollback during the wave of a dead host paused, and a later plan forgot it
+
+**Found.** An independent tester, a model, on real processes of `3e94727`: a host lost power in its wave. A rollback that was started before the wave's timeout paused with nothing rolled back. After a rollback and a rolling restart, the host booted the rejected version.
+
+**Cause.** The rollback skipped only a server that was declared dead, which a drained server under a lock never is. And the answer to a booting supervisor came only from the last plan.
+
+**Fix.** At the timeout, the rollback skips such a server if it is silent. A dead server whose last process ran the finalized version is told to keep it, unless the last plan has ordered another.
+
+**Test.** `UpgradeVersionsTest.rollbackDuringTheWaveOfADeadHostSkipsIt` and `hostThatBootsAfterARollbackAndARollingRestartLeavesTheRejectedVersion`.
+
+**Cost.** Nothing.
