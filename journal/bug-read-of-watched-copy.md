@@ -8,6 +8,7 @@ While a holder was down, a reader searched only the 3 primaries and the 7 candid
 **Fix.** If those do not have a `replicated` block, the reader at once asks the rest of the watched candidates. It computes them with the function that repair uses, for each split level.
 
 **What failed on the way.** The first version did so for `disk` durability too. Each read that waits for a restart then asked two more servers, which `ClientReadTest.waitsOutANinetySecondRestart...` refused. Such blocks have no second copy.
+The tester pointed out that they still move in a decommission, after which joins can give their holder any index. So a `disk` read whose group has lost a primary by removal searches all servers at once.
 
 **Test.** `WatchedCopyReadTest`, without racks, and with racks of equal and of unequal size.
 

@@ -4,7 +4,9 @@ import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.Member;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,5 +38,20 @@ class WatchedCopyReadTest extends ClientTestBase {
     getServer(10).stop();
 
     assertComplete(startRead(newOtherClient()), SECOND);
+  }
+
+  /** A decommission copies to a leading candidate, which later joins can move to any index. */
+  @Test
+  void readsTheOnlyCopyOfARemovedHolderWhileAnotherPrimaryIsDown() {
+    startCluster(100, Durability.DISK);
+    commitAttempt(0, 100);
+    ScriptedServer removed = servers.remove(0);
+    removed.stop();
+    publishClusterMap();
+    List<Member> order = CandidateOrder.compute(APPLICATION_ID, handle.getPlacement(0), clusterMap);
+    getServer(order.get(order.size() - 1).serverId()).blocks.addAll(removed.blocks);
+    getServer(2).stop();
+
+    assertComplete(startRead(newOtherClient()), Duration.ofSeconds(2));
   }
 }

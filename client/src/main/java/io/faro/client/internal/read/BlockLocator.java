@@ -315,7 +315,7 @@ final class BlockLocator implements LocateCall.Listener {
     boolean hasCorruptBlock = rejections.hasMissingCorruptBlock();
     if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers) {
       long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
-      depthLimit = (int) Math.min(depthLimit, round.watchedDepth + intervalCount);
+      depthLimit = (int) Math.min(depthLimit, round.movedBlockDepth + intervalCount);
     }
     if (extraDepth < depthLimit) {
       extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));

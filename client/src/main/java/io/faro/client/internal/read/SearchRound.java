@@ -75,10 +75,8 @@ final class SearchRound {
   /** Whether a probe in progress or a due retry will decide if such a server is available. */
   boolean probing;
 
-  /**
-   * The extra depth that covers, for every target, the candidates on which repair counts copies.
-   */
-  int watchedDepth = REPAIR_DEPTH;
+  /** The extra depth that covers the candidates to which blocks of any target may have moved. */
+  int movedBlockDepth = REPAIR_DEPTH;
 
   private final ServerTable servers;
   private final SearchHistory history;
@@ -150,14 +148,29 @@ final class SearchRound {
       boolean isHolder = target.listHolders(servers).contains(link);
       addQuery(link, target, false, isHolder && !history.hasResponded(target, link));
     } else if (!holderWaitsForSocket) {
-      if (extraDepth > 0 && target.placement.durability() == Durability.REPLICATED) {
-        watchedDepth = Math.max(watchedDepth, candidates.getMaxWatchedCount() - hintedDepth);
+      if (extraDepth > 0) {
+        movedBlockDepth = Math.max(movedBlockDepth, countPossibleHolders(candidates) - hintedDepth);
       }
       // The level 0 list of the same streams covers the rest of the cluster.
       int depth =
-          target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, watchedDepth);
+          target.placement.splitLevel() == 0 ? extraDepth : Math.min(extraDepth, movedBlockDepth);
       addUnhintedCandidates(target, candidates, hintedDepth, depth, downHolder);
     }
+  }
+
+  /**
+   * Repair keeps a replicated block on the watched candidates. Any other block moves only when its
+   * server leaves, and later joins can give its new holder any index.
+   */
+  private int countPossibleHolders(CandidateList candidates) {
+    GroupPlacement placement = candidates.getPlacement();
+    if (placement.durability() == Durability.REPLICATED) {
+      return candidates.getMaxWatchedCount();
+    }
+    boolean hasRemovedPrimary =
+        placement.pinnedServerIds().stream()
+            .anyMatch(serverId -> servers.getClusterMap().findMember(serverId) == null);
+    return hasRemovedPrimary ? candidates.size() : 0;
   }
 
   /**
