@@ -234,7 +234,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   /** Samples the load and renews the cache handoff. Call it once a heartbeat interval. */
   void tick() {
     state.cacheHandoff.tick();
-    membership.tick();
+    membership.tick(state.getClusterMap());
     state.repair.checkDisks();
     StorageStatistics statistics = state.store.getStatistics();
     fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);

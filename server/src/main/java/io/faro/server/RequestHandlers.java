@@ -6,6 +6,7 @@ import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.server.cache.CacheHandoff;
 import io.faro.server.flow.HotGroupDetector;
+import io.faro.server.membership.UnlistedServers;
 import io.faro.server.metrics.Counters;
 import io.faro.server.push.Forwarder;
 import io.faro.server.push.PushService;
@@ -16,6 +17,7 @@ import io.faro.server.request.PhaseState;
 import io.faro.storage.BlockStore;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.DiskRequest;
@@ -46,6 +48,7 @@ final class RequestHandlers {
   private final Platform platform;
   private final BlockStore store;
   private final long incarnation;
+  private final UnlistedServers unlistedServers;
   private volatile List<String> coordinatorAddresses = List.of();
   private volatile EncodedMap encodedMap = new EncodedMap(0, ByteString.EMPTY);
   private volatile OptionalLong confirmationNanos = OptionalLong.empty();
@@ -77,8 +80,16 @@ final class RequestHandlers {
             forwarder,
             cacheHandoff::getOwnership,
             counters);
+    this.unlistedServers = new UnlistedServers(platform::getNanoTime, settings.heartbeatInterval());
     this.reads =
-        new ReadService(platform, store, phase, applications, counters, settings.readBufferBytes());
+        new ReadService(
+            platform,
+            store,
+            phase,
+            applications,
+            unlistedServers,
+            counters,
+            settings.readBufferBytes());
     this.service =
         new RpcService()
             .handleWithPayload(Methods.PUSH, pushes::admitPush)
@@ -101,6 +112,7 @@ final class RequestHandlers {
 
   /** Sets the map that clients get when they refresh addresses without a coordinator. */
   void setClusterMap(ClusterMap map) {
+    unlistedServers.setClusterMap(map);
     encodedMap = new EncodedMap(map.getVersion(), ProtoConversions.encodeClusterMap(map));
   }
 
@@ -120,6 +132,12 @@ final class RequestHandlers {
   }
 
   private void getClusterMap(Call<ClusterMapRequest, ClusterMapResponse> call) {
+    ClusterMapRequest request = call.getRequest();
+    if (request.getAnnouncedServerId() != 0
+        && call.getSession().getPrincipal().role() == Role.CLUSTER) {
+      unlistedServers.recordAnnouncement(
+          request.getAnnouncedServerId(), request.getAnnouncedAddress());
+    }
     // A confirmation follows the map that it confirms, so it is read first.
     OptionalLong confirmation = confirmationNanos;
     EncodedMap current = encodedMap;
@@ -132,7 +150,7 @@ final class RequestHandlers {
                     : 1
                         + TimeUnit.NANOSECONDS.toMillis(
                             platform.getNanoTime() - confirmation.getAsLong()));
-    if (current.version > call.getRequest().getKnownVersion()) {
+    if (current.version > request.getKnownVersion()) {
       response.setMemberList(current.memberList);
     }
     call.respond(response.build());

@@ -74,6 +74,7 @@ public final class MembershipCheck {
   private ClusterMap newestMap;
   private long confirmationCount;
   private long silentTickCount;
+  private int failedAnnouncementCount;
   private boolean asking;
   private boolean refused;
 
@@ -116,22 +117,51 @@ public final class MembershipCheck {
     setState(State.EXCLUDED);
   }
 
-  /** Call it once a heartbeat interval. */
-  public void tick() {
+  /** Call it once a heartbeat interval, with the server's current map. */
+  public void tick(ClusterMap currentMap) {
     silentTickCount++;
-    if (!asking
-        && !refused
-        && serverId != 0
-        && (state == State.UNCONFIRMED || silentTickCount >= SILENT_TICK_COUNT)) {
-      askPeers();
+    if (serverId != 0
+        && (refused || state == State.UNCONFIRMED || silentTickCount >= SILENT_TICK_COUNT)) {
+      announceProcess(currentMap.getVersion() > newestMap.getVersion() ? currentMap : newestMap);
+      if (!asking && !refused) {
+        askPeers();
+      }
     }
+  }
+
+  /**
+   * Tells the {@link UnlistedServers} of one peer that this process runs. That suffices to prevent
+   * a loss error, and incomplete answers of several servers could keep a reader from asking others.
+   */
+  private void announceProcess(ClusterMap map) {
+    List<Member> peers = selectPeers(map);
+    Member confirmed = confirmedMap.get().findMember(serverId);
+    if (peers.isEmpty()) {
+      return;
+    }
+    int failureCount = failedAnnouncementCount;
+    ClusterMapRequest.Builder request =
+        ClusterMapRequest.newBuilder()
+            .setKnownVersion(Long.MAX_VALUE)
+            .setAnnouncedServerId(serverId)
+            .setAnnouncedAddress((confirmed == null ? address : confirmed.address()).toString());
+    requestMap(peers.get(failureCount % peers.size()), request.build())
+        .thenAcceptAsync(
+            answer -> {
+              if (answer == null && failureCount == failedAnnouncementCount) {
+                failedAnnouncementCount++;
+              }
+            },
+            loop);
   }
 
   private void askPeers() {
     asking = true;
     long startCount = confirmationCount;
+    ClusterMapRequest request =
+        ClusterMapRequest.newBuilder().setKnownVersion(newestMap.getVersion()).build();
     List<CompletableFuture<@Nullable PeerAnswer>> answers =
-        selectPeers().stream().map(this::requestMap).toList();
+        selectPeers(newestMap).stream().map(peer -> requestMap(peer, request)).toList();
     answers.forEach(
         answer ->
             answer.thenAcceptAsync(
@@ -187,9 +217,9 @@ public final class MembershipCheck {
   }
 
   /** Spreads over the server ids, of which neighbours often share a rack. */
-  private List<Member> selectPeers() {
+  private List<Member> selectPeers(ClusterMap map) {
     List<Member> peers =
-        newestMap.getMembers().stream()
+        map.getMembers().stream()
             .filter(
                 member -> member.serverId() != serverId && member.status() != Member.Status.DEAD)
             .toList();
@@ -200,9 +230,8 @@ public final class MembershipCheck {
   }
 
   /** Gives null if the peer does not answer. */
-  private CompletableFuture<@Nullable PeerAnswer> requestMap(Member peer) {
-    ClusterMapRequest request =
-        ClusterMapRequest.newBuilder().setKnownVersion(newestMap.getVersion()).build();
+  private CompletableFuture<@Nullable PeerAnswer> requestMap(
+      Member peer, ClusterMapRequest request) {
     CompletableFuture<@Nullable PeerAnswer> answer = new CompletableFuture<>();
     loop.schedule(PEER_TIMEOUT, () -> answer.complete(null));
     connections

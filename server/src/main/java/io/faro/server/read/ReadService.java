@@ -9,6 +9,7 @@ import io.faro.core.block.BlockIndex;
 import io.faro.core.block.BlockRanges;
 import io.faro.core.block.RangeFilter;
 import io.faro.core.runtime.Platform;
+import io.faro.server.membership.UnlistedServers;
 import io.faro.server.metrics.Counters;
 import io.faro.server.read.RangeReader.Summary;
 import io.faro.server.read.ReadAdmission.Demand;
@@ -48,6 +49,7 @@ public final class ReadService {
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
+  private final UnlistedServers unlistedServers;
   private final ReadAdmission admission;
   private final Executor indexExecutor;
   private final RangeReader rangeReader;
@@ -59,11 +61,13 @@ public final class ReadService {
       BlockStore store,
       PhaseState phase,
       ApplicationTable applications,
+      UnlistedServers unlistedServers,
       Counters counters,
       long readBufferBytes) {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
+    this.unlistedServers = unlistedServers;
     this.admission = new ReadAdmission(platform::getNanoTime, counters, readBufferBytes);
     this.indexExecutor = platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT);
     this.rangeReader = new RangeReader(store, indexExecutor);
@@ -96,7 +100,7 @@ public final class ReadService {
           shuffle,
           request.getAcceptsProgress(),
           query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
-          () -> store.locate(query, control).thenApply(ReadService::toPerBlockReply));
+          () -> store.locate(query, control).thenApply(page -> toPerBlockReply(call, page)));
     } else {
       trackRead(
           call,
@@ -198,7 +202,7 @@ public final class ReadService {
             page -> {
               page.inlineBlocks().release();
               LocateResponse response =
-                  toPerBlockReply(page).response().toBuilder().setFlushed(true).build();
+                  toPerBlockReply(call, page).response().toBuilder().setFlushed(true).build();
               CompletableFuture<Void> flushed =
                   page.entries().size() == 0
                       ? CompletableFuture.completedFuture(null)
@@ -239,6 +243,7 @@ public final class ReadService {
                 .thenApply(
                     summary ->
                         toReply(
+                            call,
                             query,
                             summary.pages(),
                             summary.ranges(),
@@ -280,7 +285,7 @@ public final class ReadService {
     long byteCount = entries.sumBlockLengths();
     int rangeBytes = summary.ranges().size() * BlockRanges.RANGE_BYTES;
     Reply<LocateResponse> rangesReply =
-        toReply(query, summary.pages(), summary.ranges(), Unpooled.EMPTY_BUFFER);
+        toReply(call, query, summary.pages(), summary.ranges(), Unpooled.EMPTY_BUFFER);
     if (byteCount == 0 || byteCount > query.maxInlineBytes()) {
       return admission.runAndRespond(
           call,
@@ -297,7 +302,7 @@ public final class ReadService {
                 .thenApply(
                     blocks -> {
                       if (blocks.readableBytes() == byteCount) {
-                        return toReply(query, summary.pages(), new BlockRanges(), blocks);
+                        return toReply(call, query, summary.pages(), new BlockRanges(), blocks);
                       }
                       blocks.release();
                       return rangesReply;
@@ -362,9 +367,13 @@ public final class ReadService {
   }
 
   private Reply<LocateResponse> toReply(
-      LocateQuery query, LocateResult pages, BlockRanges ranges, ByteBuf blocks) {
+      Call<LocateRequest, ?> call,
+      LocateQuery query,
+      LocateResult pages,
+      BlockRanges ranges,
+      ByteBuf blocks) {
     return new Reply<>(
-        newResponse(pages)
+        newResponse(call, pages)
             .setBlockRanges(UnsafeByteOperations.unsafeWrap(ranges.encode()))
             .setDeletedBelowAttemptId(store.getDeletedBelowAttemptId(query.shuffle()))
             .setQueuedDiskBytes(admission.getQueuedDiskBytes())
@@ -372,18 +381,23 @@ public final class ReadService {
         blocks);
   }
 
-  private static Reply<LocateResponse> toPerBlockReply(LocateResult page) {
+  private Reply<LocateResponse> toPerBlockReply(Call<LocateRequest, ?> call, LocateResult page) {
     return new Reply<>(
-        newResponse(page)
+        newResponse(call, page)
             .setBlockIndex(UnsafeByteOperations.unsafeWrap(page.entries().encode()))
             .build(),
         page.inlineBlocks());
   }
 
-  private static LocateResponse.Builder newResponse(LocateResult page) {
+  /** A client before 0.2.1 takes complete answers of all members for the proof of a loss. */
+  private LocateResponse.Builder newResponse(Call<LocateRequest, ?> call, LocateResult page) {
+    boolean mayOverlookServer =
+        !call.getRequest().getAwaitsFormerMembers()
+            && ApplicationTable.isFromApplication(call)
+            && unlistedServers.isAnyRunning();
     return LocateResponse.newBuilder()
         .setNextCursor(page.nextCursor())
-        .setIncomplete(page.incomplete())
+        .setIncomplete(page.incomplete() || mayOverlookServer)
         .setUncached(page.uncached());
   }
 

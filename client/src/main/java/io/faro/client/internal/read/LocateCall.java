@@ -93,6 +93,7 @@ final class LocateCall {
         .setShuffleId(shuffle.shuffleId())
         .addAllPartitionRanges(partitionRanges)
         .setAttempts(UnsafeByteOperations.unsafeWrap(attempts.encode()))
+        .setAwaitsFormerMembers(true)
         // Without it, a server of 0.1.0 drops a request that it has queued for 20 s.
         .setAcceptsProgress(true);
   }
