@@ -73,9 +73,9 @@ class DiskSnapshotTest extends StoreFixture {
     store.stop(6).join();
 
     copyDirectory(device, firstDisk);
-    store.resume().join();
 
-    assertThat(returnReports).isNotEmpty();
+    // The store is stopped, and writes no checkpoint.
+    waitUntil(() -> !returnReports.isEmpty());
     assertBlocks(readAll(LATER_SHUFFLE), blocks);
   }
 

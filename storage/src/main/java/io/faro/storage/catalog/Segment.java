@@ -121,7 +121,7 @@ public final class Segment {
     disk.damagedRunCount += runCount;
   }
 
-  boolean isTruncated() {
+  public boolean isTruncated() {
     return truncated;
   }
 

@@ -30,6 +30,16 @@ public final class SegmentLengthCheck {
     }
   }
 
+  /** Restores the runs of those {@code truncatedSegments} that have their length again. */
+  public static void recheckSegments(StoreContext context, List<Segment> truncatedSegments)
+      throws IOException {
+    for (Segment segment : truncatedSegments) {
+      if (segment.getDisk().io.findFileSize(segment.getFile()).orElse(0) >= segment.getLength()) {
+        context.lock.run(() -> restoreRuns(context, segment));
+      }
+    }
+  }
+
   /**
    * Throws if a file of {@code fileBytes} is shorter than {@code segment}. An append would leave a
    * hole there, after which no check or recovery could see that its runs are missing.

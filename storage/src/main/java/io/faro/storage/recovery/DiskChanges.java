@@ -4,6 +4,7 @@ import io.faro.storage.StorageException;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Run;
 import io.faro.storage.catalog.Segment;
+import io.faro.storage.catalog.SegmentLengthCheck;
 import io.faro.storage.catalog.SegmentTable;
 import io.faro.storage.context.StorageFutures;
 import io.faro.storage.context.StoreContext;
@@ -32,6 +33,7 @@ public final class DiskChanges {
   private final Flusher flusher;
   private final Checkpointer checkpointer;
   private final Set<Disk> rescanningDisks = new HashSet<>();
+  private final Set<Disk> recheckingDisks = new HashSet<>();
   private boolean adding;
   private long tickCount;
 
@@ -55,6 +57,7 @@ public final class DiskChanges {
     if (!adding) {
       drained.forEach(this::detachDisk);
     }
+    disks.getDisks().forEach(this::recheckTruncatedSegments);
     if (++tickCount % Disk.TICKS_PER_PROBE == 0) {
       for (Disk disk : disks.getDisks()) {
         if (disk.unscannedSegmentCount > 0 && !disk.isOffline() && rescanningDisks.add(disk)) {
@@ -179,6 +182,17 @@ public final class DiskChanges {
   private void installRuns(DiskRecovery found) {
     if (new RunInstaller(catalog, segments).installLater(found)) {
       context.reportBlocksReturned("runs were recovered in data directory " + found.disk.directory);
+    }
+  }
+
+  /** Runs at each tick, also in a stop, because readers get the loss error for the missing runs. */
+  private void recheckTruncatedSegments(Disk disk) {
+    List<Segment> truncated =
+        segments.getSegments(disk).stream().filter(Segment::isTruncated).toList();
+    if (!truncated.isEmpty() && !disk.isOffline() && recheckingDisks.add(disk)) {
+      disk.io
+          .submitMaintenanceTask(() -> SegmentLengthCheck.recheckSegments(context, truncated))
+          .whenComplete((ignored, failure) -> context.lock.run(() -> recheckingDisks.remove(disk)));
     }
   }
 
