@@ -16,6 +16,8 @@ Servers of 0.2.0 report neither sizes for each shuffle nor copies, so their appl
 `usageEqualsTheWrittenBytesThroughFaultsDeletionsAndElections` failed for all four of its seeds before, once with a usage that was too high. It now passed for 150.
 
 A tester (a model) also found that a report could list a copy before its mark, so that 2 MB counted as written. A lock now keeps appends out of the listing (`listingDuringAnAppendHasItsOrigin`).
+Another found two errors in this rule. A crashed server's deleted shuffles counted until it was dead; any silent server is now treated like a stopped one (`deletedShufflesOfASilentServerDoNotCountUntilItIsDead`).
+And a server's blocks were added to the written bytes again after a rollback and a second upgrade (`rollbackAndSecondUpgradeOfAServerMakeNoSurplusCount`). Both tests failed before.
 
 **No rule on sizes is exact.** Let three running servers store `x` bytes each, of which the third's are copies. Either clients wrote `x` bytes twice and the third copy is surplus, or they wrote more, and the third server
 has replaced a lost holder of some. If that holder's last report did not reach the log, a new leader sees the same sizes for `2x` and for `3x` written bytes. Likewise, a lost server cannot say how much of its share

@@ -105,13 +105,15 @@ final class ApplicationActivity {
     return isRunning()
         ? storedBytes
             - Math.max(returnedBytes, shuffleAccounts.getSurplusBytes())
-            + shuffleAccounts.getWrittenStoppedBytes()
+            + shuffleAccounts.getWrittenAbsentBytes()
         : 0;
   }
 
-  /** Returns whether a running server has blocks of the application, surplus ones included. */
+  /**
+   * Returns whether a server that is not dead has blocks of the application, surplus ones included.
+   */
   boolean hasBlocks() {
-    return storedBytes > 0;
+    return storedBytes > 0 || shuffleAccounts.getWrittenAbsentBytes() > 0;
   }
 
   void addBytes(long storedByteCount, long returnedByteCount) {

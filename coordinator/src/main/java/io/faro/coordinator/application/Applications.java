@@ -237,12 +237,16 @@ public final class Applications {
     disksFull = load.disksFull();
     endedIdDeltas = null;
     quota.update();
-    state.getServers().stream()
-        .filter(server -> server.getDrained() && !membership.isLive(server))
-        .forEach(server -> getUsage(Membership.getId(server)).markStopped());
-    state.getServers().stream()
-        .filter(Applications::isReplaced)
-        .forEach(server -> getUsage(Membership.getId(server)).markReplaced());
+    for (ServerRecord server : state.getServers()) {
+      ServerUsage usage = getUsage(Membership.getId(server));
+      if (server.getDead() || server.getDecommissionMapVersion() != 0) {
+        usage.markReplaced();
+      } else if (!membership.isLive(server) && server.getDrained()) {
+        usage.markStopped();
+      } else if (!membership.isLive(server)) {
+        usage.markSilent();
+      }
+    }
     saveRepairedShuffles();
     summaryLog.logEndedBefore(clock.getMillis() - unreportedActivity.getReportDelayMillis());
     leaseClock.tick();
@@ -405,10 +409,6 @@ public final class Applications {
         writer.commit();
       }
     }
-  }
-
-  private static boolean isReplaced(ServerRecord server) {
-    return server.getDead() || server.getDecommissionMapVersion() != 0;
   }
 
   private ServerUsage getUsage(int serverId) {

@@ -21,20 +21,18 @@ final class ServerUsage {
    *
    * @param returnedBytes what the server had when it returned from the dead, if a server of 0.2.0
    *     or earlier may have copied it. Deletions lower it to {@code storedBytes}.
-   * @param hasShuffleSizes false for a server of 0.2.0 or earlier
    */
   private record Share(
       ApplicationActivity application,
       long storedBytes,
       long returnedBytes,
-      boolean hasShuffleSizes,
       List<Holding> holdings) {
     void recordLoss() {
       holdings.forEach(application.shuffleAccounts::recordLoss);
     }
 
-    /** Returns the holdings that count during a planned stop. */
-    List<Holding> listStoppedHoldings() {
+    /** Returns the holdings that count while the server is absent. */
+    List<Holding> listAbsentHoldings() {
       return returnedBytes == 0 ? holdings : List.of();
     }
   }
@@ -44,7 +42,14 @@ final class ServerUsage {
   /** Of the last report; 0 before the first. */
   private long incarnation;
 
+  /** This leader has had a shuffle's size, which servers of 0.2.0 and earlier omit. */
+  private boolean sizesReported;
+
   private boolean replaced;
+
+  /** The server is not replaced, and its last report is outdated. */
+  private boolean absent;
+
   private boolean stopped;
   private boolean returned;
   private boolean reportSkipped;
@@ -63,19 +68,32 @@ final class ServerUsage {
   void markReplaced() {
     if (!replaced) {
       withdrawShares();
+      absent = false;
       stopped = false;
       replaced = true;
       shares.forEach(Share::recordLoss);
     }
   }
 
-  /** A stopped server reports no deletions, so only shuffles whose size is known still count. */
   void markStopped() {
-    if (!stopped && !replaced) {
+    stopped = !replaced;
+    markAbsent();
+  }
+
+  /** Without shuffle sizes, the last report counts until the server is dead. */
+  void markSilent() {
+    if (sizesReported) {
+      markAbsent();
+    }
+  }
+
+  /** An absent server reports no deletions, so only shuffles whose size is known still count. */
+  private void markAbsent() {
+    if (!absent && !replaced) {
       withdrawShares();
-      stopped = true;
+      absent = true;
       for (Share share : shares) {
-        share.listStoppedHoldings().forEach(share.application.shuffleAccounts::addStoppedHolding);
+        share.listAbsentHoldings().forEach(share.application.shuffleAccounts::addAbsentHolding);
       }
     }
   }
@@ -83,7 +101,7 @@ final class ServerUsage {
   /** The first report after an absence has shuffles that are deleted already. */
   void skipReportAfterReturn() {
     if (returned) {
-      markStopped();
+      markAbsent();
       reportSkipped = true;
     }
   }
@@ -94,10 +112,10 @@ final class ServerUsage {
       Inventory inventory,
       LongFunction<@Nullable ApplicationActivity> findRunning) {
     Continuity continuity =
-        incarnation == 0
+        !sizesReported
             ? Continuity.FIRST
             : reportingIncarnation == incarnation ? Continuity.SAME_PROCESS : Continuity.RESTARTED;
-    returned = (stopped || replaced) && !reportSkipped;
+    returned = (absent || replaced) && !reportSkipped;
     reportSkipped = false;
     withdrawShares();
     Map<Long, Share> previousById = new LinkedHashMap<>();
@@ -110,12 +128,13 @@ final class ServerUsage {
         shares.add(
             addShare(
                 usage,
-                previous == null ? new Share(application, 0, 0, true, List.of()) : previous,
+                previous == null ? new Share(application, 0, 0, List.of()) : previous,
                 continuity));
       }
     }
     previousById.values().forEach(Share::recordLoss);
     incarnation = reportingIncarnation;
+    absent = false;
     stopped = false;
     replaced = false;
   }
@@ -131,9 +150,7 @@ final class ServerUsage {
       listedBytes += shuffle.getStoredBytes();
       Holding holding =
           application.shuffleAccounts.addHolding(
-              shuffle,
-              previousById.remove(shuffle.getShuffleId()),
-              previous.hasShuffleSizes ? continuity : Continuity.FIRST);
+              shuffle, previousById.remove(shuffle.getShuffleId()), continuity);
       if (holding == null) {
         storedBytes -= shuffle.getCopiedBytes();
       } else {
@@ -142,8 +159,8 @@ final class ServerUsage {
     }
     // A deleted shuffle stays in the report, so these were lost.
     previousById.values().forEach(application.shuffleAccounts::recordLoss);
-    boolean hasShuffleSizes = listedBytes == usage.getStoredBytes();
-    if (!hasShuffleSizes) {
+    sizesReported |= listedBytes > 0;
+    if (listedBytes != usage.getStoredBytes()) {
       application.recordUnmarkedCopies();
     }
     long returnedBytes =
@@ -152,15 +169,14 @@ final class ServerUsage {
             : Math.min(storedBytes, previous.returnedBytes);
     application.addBytes(storedBytes, returnedBytes);
     application.updatePeak();
-    return new Share(
-        application, storedBytes, returnedBytes, hasShuffleSizes, List.copyOf(holdings));
+    return new Share(application, storedBytes, returnedBytes, List.copyOf(holdings));
   }
 
   private void withdrawShares() {
     for (Share share : shares) {
       ShuffleAccounts accounts = share.application.shuffleAccounts;
-      if (stopped) {
-        share.listStoppedHoldings().forEach(accounts::withdrawStoppedHolding);
+      if (absent) {
+        share.listAbsentHoldings().forEach(accounts::withdrawAbsentHolding);
       } else if (!replaced) {
         share.application.addBytes(-share.storedBytes, -share.returnedBytes);
         share.holdings.forEach(accounts::withdrawHolding);

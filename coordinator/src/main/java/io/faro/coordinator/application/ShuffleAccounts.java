@@ -34,8 +34,8 @@ final class ShuffleAccounts {
 
     long pushedBytes;
 
-    /** The sum over the holdings of servers in a planned stop, which may be deleted already. */
-    long stoppedBytes;
+    /** The sum over the holdings of stopped or silent servers, which may be deleted already. */
+    long absentBytes;
 
     /** All copies that clients wrote. Only a deletion lowers it. */
     long writtenBytes;
@@ -50,15 +50,15 @@ final class ShuffleAccounts {
       return Math.max(0, storedBytes - writtenBytes);
     }
 
-    long getWrittenStoppedBytes() {
-      return Math.min(stoppedBytes, Math.max(0, writtenBytes - storedBytes));
+    long getWrittenAbsentBytes() {
+      return Math.min(absentBytes, Math.max(0, writtenBytes - storedBytes));
     }
   }
 
   private final Map<Integer, Account> accountsByShuffleId = new TreeMap<>();
   private final IntToLongFunction getDeletionWatermark;
   private long surplusBytes;
-  private long writtenStoppedBytes;
+  private long writtenAbsentBytes;
   private boolean recordOutdated;
 
   /** {@code getDeletionWatermark} returns the attempt id below which a shuffle id is deleted. */
@@ -77,9 +77,9 @@ final class ShuffleAccounts {
     return surplusBytes;
   }
 
-  /** Returns the undeleted bytes on servers in a planned stop, without any surplus. */
-  long getWrittenStoppedBytes() {
-    return writtenStoppedBytes;
+  /** Returns the undeleted bytes on stopped or silent servers, without any surplus. */
+  long getWrittenAbsentBytes() {
+    return writtenAbsentBytes;
   }
 
   /**
@@ -130,13 +130,13 @@ final class ShuffleAccounts {
     addBytes(getAccount(holding), -holding.storedBytes, -holding.pushedBytes, 0);
   }
 
-  /** Counts a withdrawn {@code holding} until its deletion, or {@link #withdrawStoppedHolding}. */
-  void addStoppedHolding(Holding holding) {
+  /** Counts a withdrawn {@code holding} until its deletion, or {@link #withdrawAbsentHolding}. */
+  void addAbsentHolding(Holding holding) {
     addBytes(getAccount(holding), 0, 0, holding.storedBytes);
     applyMissedDeletion(holding);
   }
 
-  void withdrawStoppedHolding(Holding holding) {
+  void withdrawAbsentHolding(Holding holding) {
     addBytes(getAccount(holding), 0, 0, -holding.storedBytes);
     removeIfEmpty(holding.shuffleId);
   }
@@ -191,17 +191,17 @@ final class ShuffleAccounts {
     }
   }
 
-  private void addBytes(Account account, long storedBytes, long pushedBytes, long stoppedBytes) {
+  private void addBytes(Account account, long storedBytes, long pushedBytes, long absentBytes) {
     addToTotals(account, -1);
     account.storedBytes += storedBytes;
     account.pushedBytes += pushedBytes;
-    account.stoppedBytes += stoppedBytes;
+    account.absentBytes += absentBytes;
     addToTotals(account, 1);
   }
 
   private void addToTotals(Account account, int sign) {
     surplusBytes += sign * account.getSurplusBytes();
-    writtenStoppedBytes += sign * account.getWrittenStoppedBytes();
+    writtenAbsentBytes += sign * account.getWrittenAbsentBytes();
   }
 
   /** Sets {@code byteCount}, or what the counted holdings prove to be written if that is more. */
@@ -217,7 +217,7 @@ final class ShuffleAccounts {
 
   private void removeIfEmpty(int shuffleId) {
     Account account = Objects.requireNonNull(accountsByShuffleId.get(shuffleId));
-    if (account.storedBytes == 0 && account.stoppedBytes == 0 && account.writtenBytes == 0) {
+    if (account.storedBytes == 0 && account.absentBytes == 0 && account.writtenBytes == 0) {
       recordOutdated |= account.repaired;
       accountsByShuffleId.remove(shuffleId);
     }

@@ -178,6 +178,33 @@ class ApplicationsTest {
     assertLease(300, 1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void deletedShufflesOfASilentServerDoNotCountUntilItIsDead(boolean crashed) {
+    reportUsage(server, newUsage(newShuffle(0, 600, 0, 0), newShuffle(1, 300, 0, 0)));
+    server.silent = true;
+    server.running = !crashed;
+    renewLease(applicationId, newDeletion(0, 1));
+    cluster.runSeconds(crashed ? 1 : 5);
+
+    assertLease(300, 1_000);
+  }
+
+  @Test
+  void rollbackAndSecondUpgradeOfAServerMakeNoSurplusCount() {
+    reportUsage(server, newWrites(450));
+    for (ApplicationUsage.Builder usage :
+        List.of(newUsage(applicationId).setStoredBytes(450), newUsage(newShuffle(0, 0, 0, 450)))) {
+      server.terminate();
+      reportUsage(server, usage);
+      server.start();
+      cluster.runSeconds(3);
+    }
+    reportUsage(cluster.servers.get(1), newCopies(450));
+
+    assertLease(450, 1_000);
+  }
+
   @Test
   void deletionsEndWithTheirApplication() {
     deleteShuffles(applicationId, 100);
