@@ -16,6 +16,8 @@ Waiting for every absent server would let one dead host keep the data of every d
 **What cannot be had.** A dead driver and a dead server look the same as a running job behind a partition. So either that job loses its data, or the dead driver's
 data outlasts its lease. I chose the second. An application that first uses a server after that server has long been cut off is still not seen.
 
+The same holds for a server that stays in a planned stop beyond `restart-timeout`, which a tester (a model) reported. The leader hears the same from one that has started again behind a partition and serves a job there.
+
 **Tests.** `UnreachableServerLeaseTest`, and the simulation's `LeaseExpiryTest.driverThatIsCutOffWithAServerKeepsWhatItReads`. Both fail without the fix.
 
 **Cost.** A dead driver's data stays until such a server is removed, or for one `lease-timeout` after its return. `faro app evict` deletes it at once.

@@ -54,12 +54,13 @@ class ReadProgressTest extends ClusterFixture {
     CompletableFuture<LocateResponse> acceptingRead =
         startRead(cluster.connect(1, acceptingCounter), 0, true, TestClient.TIMEOUT);
 
+    // A range read passes larger reads, and waits only for the disk. The lowest ids may be cached.
     ProgressCounter rangeCounter = new ProgressCounter();
     TestClient rangeReader = cluster.connect(1, rangeCounter);
     LocateRequest rangeRequest =
         rangeReader
             .newLocate()
-            .setAttempts(ByteString.copyFrom(AttemptSet.of(2).encode()))
+            .setAttempts(ByteString.copyFrom(AttemptSet.of(BLOCK_COUNT / 4).encode()))
             .setMaxInlineBytes(TestClient.BLOCK_BYTES)
             .setMaxRangeBytes(1)
             .build();
