@@ -46,6 +46,27 @@ class FullHeapRepairTest extends ClusterFixture {
     assertThat(mediumReader.readAttempts()).containsExactly(0L, 1L);
   }
 
+  @Test
+  void repairsAnApplicationThatFitsOnlyAfterTheLoss() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+    // Of two applications with one group each, the one with the lower id is listed.
+    pushGroups(1, MEDIUM_APPLICATION_ID, 1);
+    pushGroups(1, LARGE_APPLICATION_ID, 30);
+    cluster.stop(1);
+    cluster.setMetadataBytes(METADATA_BYTES);
+    cluster.start(1);
+    TestClient reader = cluster.connect(3);
+    markDead(2);
+    waitUntil(() -> coordinator.knowsCurrentMap(1));
+    assertThat(reader.readAttempts()).isEmpty();
+
+    coordinator.setOrders(
+        1, HeartbeatResponse.newBuilder().addEndedApplicationIds(MEDIUM_APPLICATION_ID));
+
+    waitUntil(() -> reader.readAttempts().contains(1L));
+  }
+
   private void pushGroups(int serverId, long applicationId, int groupCount) {
     TestClient client = cluster.connect(serverId, Principal.ofApplication(applicationId));
     List<Integer> serverIds = REPLICATED_GROUP.pinnedServerIds();

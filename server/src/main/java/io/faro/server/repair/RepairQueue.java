@@ -60,6 +60,7 @@ final class RepairQueue {
   private long hiddenBytes;
   private long lastEntryId;
   private boolean hasUnlistedBlocks;
+  private boolean lastUpdatePartial;
 
   /** As {@link Entry#mayHaveLastCopy}, for the blocks that no stored group includes. */
   private boolean mayHaveUnlistedLastCopy;
@@ -102,7 +103,10 @@ final class RepairQueue {
       Effect effect = Effect.NONE;
       // The copy that a leaving server has made of a group with disk durability can be lost too.
       if (replicated || nowLeaving) {
-        effect = change == null ? Effect.LOSS : change.computeEffect(group, serverId);
+        effect =
+            change == null || (known == null && lastUpdatePartial)
+                ? Effect.LOSS
+                : change.computeEffect(group, serverId);
       }
       if (effect == Effect.LOSS || effect == Effect.OWN_LOSS) {
         affectedGroups.add(group);
@@ -125,7 +129,13 @@ final class RepairQueue {
     runnableEntries.keySet().retainAll(entries.keySet());
     accountedMap = map;
     leaving = nowLeaving;
+    lastUpdatePartial = false;
     return affectedGroups;
+  }
+
+  /** Records that the last update omitted groups, which may therefore have missed a loss. */
+  void markUpdatePartial() {
+    lastUpdatePartial = true;
   }
 
   /** Makes the next update treat every group as after a loss. */

@@ -40,6 +40,7 @@ public final class RepairService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
   private static final int MAX_CONCURRENT_PASSES = 4;
   private static final Duration SCAN_DELAY = Duration.ofMillis(250);
+  private static final Duration HEAP_CHECK_DELAY = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
 
@@ -102,6 +103,7 @@ public final class RepairService implements AutoCloseable {
   private boolean evacuating;
   private boolean excluded;
   private boolean suspended;
+  private boolean heapCheckScheduled;
   private int runningPassCount;
   private boolean warningSuppressed;
   private boolean closed;
@@ -303,6 +305,9 @@ public final class RepairService implements AutoCloseable {
         .map(StoredGroup::getShuffle)
         .distinct()
         .forEach(store::flush);
+    if (suspended) {
+      queue.markUpdatePartial();
+    }
     misplacedKeys.forEach(queue::markMisplaced);
     failedPasses.forEach(queue::failPass);
     failedPasses.clear();
@@ -315,19 +320,24 @@ public final class RepairService implements AutoCloseable {
 
   /**
    * While a list of all groups would exhaust the heap, scans omit the applications that have most,
-   * and every byte counts as pending. The first full scan then checks every group.
+   * and every byte counts as pending. A deletion starts no scan, so they repeat until the list
+   * fits.
    */
   private void updateSuspension() {
     boolean wasSuspended = suspended;
     suspended = !store.hasHeapToListGroups();
-    if (suspended) {
-      if (!wasSuspended) {
-        LOG.error(
-            "Repair of the largest applications waits, because their groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
-      }
-      scheduleScan();
-    } else if (wasSuspended) {
-      queue.forgetAccountedMap();
+    if (suspended && !wasSuspended) {
+      LOG.error(
+          "Repair of the largest applications waits, because their groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
+    }
+    if (suspended && !heapCheckScheduled) {
+      heapCheckScheduled = true;
+      loop.schedule(
+          HEAP_CHECK_DELAY,
+          () -> {
+            heapCheckScheduled = false;
+            scheduleScan();
+          });
     }
   }
 
