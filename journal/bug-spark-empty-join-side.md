@@ -11,6 +11,9 @@ The rule is skipped in two cases, in which such an error can still appear:
 - A shuffle below the empty stage has already changed, so the row count may be outdated.
 - The plan has a semi or anti join without a condition over a side that is not broadcast. Spark would also use the fact that this side has rows, which no mark covers.
 
+**What failed.** A tester (a model) started two applications from one builder of Spark 3.5. The first one's rule found none of the second one's shuffles, and removed a join without a mark.
+Each rule now acts only in the application that has injected it.
+
 **Tests.** `AdaptivePlanIT.skipsErrorsOfAJoinWithAnEmptySide` and `failsPlanWhoseRemovedSideIsNoLongerEmpty`.
 
 **Changed test.** `keepsJoinWithAnEmptySide` required a right rerun of the same Dataset after the change. That contradicts P118: a plan that skips the errors has no join left to run. The rerun now fails with an error,

@@ -17,6 +17,11 @@ A PySpark function above 1 MiB is searched in its broadcast's file, up to 32 MiB
 `b.checkpoint()` and the union of both checkpoints' RDDs then have no shuffle in their lineage, so Spark calls no code of the plugin that could stop them, and they mix two contents.
 The only point of refusal is the job that embeds the new content. `acceptsNewQueryOnAShuffleThatWasBroadcast` therefore stays an expected failure.
 
+**What failed.** A tester (a model) got wrong group sizes from an old RDD inside `foreachBatch`: its job inherits the execution id of the micro-batch, which is a new query over files.
+The id of a micro-batch, or of a command that may call a connector, now identifies no query (`failsOldRddInsideForeachBatch`).
+The same tester lost half the rows of a join below a top-k sort: the optimizer's Bloom filter is a subquery that the analyzed plan lacks, and its job inherits the sort's scope.
+Only the job whose tasks return the sorted rows is now exempt (`failsRerunOfATopKSortWithARuntimeFilter`).
+
 **Open, without a proof.** Jobs outside the table still fail: iterators and `rdd` of a new Dataset, which have no execution id, and queries with a subquery, a checkpoint, a newer cache or another kind of source.
 
 **Tests.** `EmbeddedResultIT.acceptsNewQueriesThatEmbedNothing`, `acceptsJobsAfterACollectedTopKSort`, `failsRerunOfATopKSortWithATopKSubquery`, `refusesToBroadcastTheNewContentOfAShuffleThatWasBroadcast`, and `PySparkIT`.

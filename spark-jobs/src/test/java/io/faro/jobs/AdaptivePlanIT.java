@@ -99,22 +99,48 @@ class AdaptivePlanIT {
   void failsPlanWhoseRemovedSideIsNoLongerEmpty(boolean cachesSide) {
     Gate marker = this.marker;
     spark.runApplication(
-        (session, context) -> {
-          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
-          session.conf().set("spark.sql.optimizer.canChangeCachedPlanOutputPartitioning", "true");
-          Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
-          Dataset<Row> largeIds = ids.where("value >= 5").toDF("key");
-          if (cachesSide) {
-            largeIds.cache();
-          }
-          Dataset<Row> smallIds = ids.join(largeIds, functions.expr("value = key"), "anti");
-          assertThat(smallIds.collectAsList()).hasSize(5);
-          marker.open();
-          loseAllShuffles(context);
-          assertThatThrownBy(smallIds::collectAsList).hasMessageContaining("is nondeterministic");
-          assertThat(ids.join(largeIds, functions.expr("value = key"), "anti").collectAsList())
-              .hasSize(5);
-        });
+        (session, context) -> checkRemovedSide(session, context, marker, cachesSide));
+  }
+
+  /** A builder of Spark 3.5 keeps the rules that the first application has injected. */
+  @Test
+  void failsPlanWhoseRemovedSideIsNoLongerEmptyInABuildersSecondApplication() {
+    Gate marker = this.marker;
+    spark
+        .submitCall(
+            conf -> {
+              SharedApplication.stop();
+              SparkSession.Builder builder = SparkSession.builder().config(conf);
+              builder.getOrCreate().stop();
+              try (SparkSession session = builder.getOrCreate()) {
+                checkRemovedSide(
+                    session,
+                    JavaSparkContext.fromSparkContext(session.sparkContext()),
+                    marker,
+                    true);
+              }
+              return true;
+            })
+        .join();
+  }
+
+  private static void checkRemovedSide(
+      SparkSession session, JavaSparkContext context, Gate marker, boolean cachesSide)
+      throws IOException {
+    session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+    session.conf().set("spark.sql.optimizer.canChangeCachedPlanOutputPartitioning", "true");
+    Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
+    Dataset<Row> largeIds = ids.where("value >= 5").toDF("key");
+    if (cachesSide) {
+      largeIds.cache();
+    }
+    Dataset<Row> smallIds = ids.join(largeIds, functions.expr("value = key"), "anti");
+    assertThat(smallIds.collectAsList()).hasSize(5);
+    marker.open();
+    loseAllShuffles(context);
+    assertThatThrownBy(smallIds::collectAsList).hasMessageContaining("is nondeterministic");
+    assertThat(ids.join(largeIds, functions.expr("value = key"), "anti").collectAsList())
+        .hasSize(5);
   }
 
   @Test

@@ -11,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,11 +23,14 @@ import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.java.function.VoidFunction2;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.functions;
+import org.apache.spark.sql.streaming.StreamingQuery;
+import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -124,6 +129,35 @@ class EmbeddedResultIT {
         });
   }
 
+  /** The optimizer adds the subquery, whose job inherits the scope of the top-k sort. */
+  @Test
+  void failsRerunOfATopKSortWithARuntimeFilter() throws IOException {
+    String tableDirectory = environment.createDirectory().resolve("table").toString();
+    spark.runApplication(
+        Map.of(
+            "spark.sql.adaptive.enabled", "false",
+            "spark.sql.autoBroadcastJoinThreshold", "-1",
+            "spark.sql.optimizer.runtime.bloomFilter.applicationSideScanSizeThreshold", "1"),
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          JavaRDD<Row> uncachedRows = base.select("group").javaRDD();
+          base.cache().count();
+          session.range(100).toDF("group").write().parquet(tableDirectory);
+          Dataset<Row> query =
+              session
+                  .read()
+                  .parquet(tableDirectory)
+                  .join(base.where("`group` < 50"), "group")
+                  .sort("group")
+                  .limit(5);
+          query.collectAsList();
+          assertThat(query.queryExecution().executedPlan().toString()).contains("might_contain");
+          loseFirstShuffle(context);
+          uncachedRows.count();
+          assertThatThrownBy(query::collectAsList).hasMessageContaining("is nondeterministic");
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void acceptsNewQueriesThatEmbedNothing(boolean cachesInput) throws IOException {
@@ -162,6 +196,29 @@ class EmbeddedResultIT {
           assertThatThrownBy(newSizes::collectAsList)
               .hasStackTraceContaining("is nondeterministic");
           assertThat(oldSizes.collectAsList()).hasSize(100);
+        });
+  }
+
+  /** The job inherits the execution id of the micro-batch, which is new and reads only files. */
+  @Test
+  void failsOldRddInsideForeachBatch() throws IOException {
+    Path inputFile = Files.writeString(environment.createDirectory().resolve("input"), "line");
+    String inputDirectory = inputFile.getParent().toString();
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          JavaRDD<Row> rows = base.join(broadcastSizes(base), "group").javaRDD();
+          loseFirstShuffle(context);
+          StreamingQuery stream =
+              session
+                  .readStream()
+                  .text(inputDirectory)
+                  .writeStream()
+                  .trigger(Trigger.AvailableNow())
+                  .foreachBatch((VoidFunction2<Dataset<Row>, Long>) (batch, id) -> rows.count())
+                  .start();
+          assertThatThrownBy(stream::awaitTermination)
+              .hasStackTraceContaining("is nondeterministic");
         });
   }
 

@@ -54,7 +54,7 @@ final class EmbeddedContent {
     String scope = properties.getProperty("spark.rdd.scope", "");
     boolean isOperatorJob =
         properties.getProperty("spark.job.tags", "").contains("broadcast exchange")
-            || (OPERATOR_SCOPE.matcher(scope).find() && !returnsTopKSort(scope, properties));
+            || (OPERATOR_SCOPE.matcher(scope).find() && !returnsTopKSort(rdd, scope, properties));
     boolean isEmbedded =
         METHOD_SCOPE.matcher(scope).find()
             || (rdd instanceof PythonRDD python
@@ -119,8 +119,10 @@ final class EmbeddedContent {
         || (rdd.getStorageLevel().isValid() && stage.partitions().length == rdd.getNumPartitions());
   }
 
-  private static boolean returnsTopKSort(String scope, Properties properties) {
+  /** The sort's subqueries inherit its scope, but only its own tasks return arrays of rows. */
+  private static boolean returnsTopKSort(RDD<?> rdd, String scope, Properties properties) {
     return scope.contains("TakeOrderedAndProject")
+        && rdd.elementClassTag().runtimeClass().isArray()
         && findQuery(properties).map(query -> query.returnsTopKSort()).orElse(false);
   }
 

@@ -3,10 +3,12 @@ package io.faro.spark.driver;
 import static io.faro.spark.driver.AdaptiveRules.EXCLUDED_RULES_KEY;
 
 import java.util.Objects;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.catalyst.trees.TreeNode;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.adaptive.InvalidAQEPlanException;
 import org.apache.spark.sql.internal.SQLConf;
@@ -24,11 +26,29 @@ public final class SessionRules {
 
   public static void injectRules(SparkSessionExtensions extensions, FaroDriver driver) {
     if (driver.isDigestEnabled()) {
-      extensions.injectQueryStageOptimizerRule(RestoreExclusions::new);
-      extensions.injectRuntimeOptimizerRule(CheckExclusions::new);
+      SparkEnv env = SparkEnv.get();
+      extensions.injectQueryStageOptimizerRule(
+          session -> restrictRule(new RestoreExclusions(session), session, env));
       extensions.injectRuntimeOptimizerRule(
-          session -> new EmptyRelationRule(driver.getShuffleRegistry()));
+          session -> restrictRule(new CheckExclusions(session), session, env));
+      extensions.injectRuntimeOptimizerRule(
+          session ->
+              restrictRule(new EmptyRelationRule(driver.getShuffleRegistry()), session, env));
     }
+  }
+
+  /** A builder of Spark 3.5 keeps its extensions for the sessions of later applications. */
+  private static <T extends TreeNode<T>> Rule<T> restrictRule(
+      Rule<T> rule, SparkSession session, SparkEnv env) {
+    if (session.sparkContext().env().equals(env)) {
+      return rule;
+    }
+    return new Rule<>() {
+      @Override
+      public T apply(T plan) {
+        return plan;
+      }
+    };
   }
 
   /** Returns whether the setting has kept its value since this thread's last call. */

@@ -2,11 +2,13 @@ package io.faro.spark.driver;
 
 import io.faro.spark.compat.SparkVersions;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Literal;
+import org.apache.spark.sql.catalyst.plans.logical.Command;
 import org.apache.spark.sql.catalyst.plans.logical.Deduplicate;
 import org.apache.spark.sql.catalyst.plans.logical.GlobalLimit;
 import org.apache.spark.sql.catalyst.plans.logical.LocalLimit;
@@ -25,14 +27,29 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation;
  * computes such a plan may hold its lock while it waits for the scheduler.
  */
 final class SqlQuery {
+  private static final Set<String> WRITE_COMMANDS =
+      Set.of("InsertIntoHadoopFsRelationCommand", "InsertIntoHiveTable");
+
   private final QueryExecution execution;
 
   private SqlQuery(QueryExecution execution) {
     this.execution = execution;
   }
 
+  /**
+   * Finds no micro-batch, and no command other than a write of files. They can call the job's or a
+   * connector's code, whose own jobs then inherit {@code executionId}.
+   */
   static Optional<SqlQuery> findQuery(String executionId) {
     return Optional.ofNullable(SQLExecution.getQueryExecution(Long.parseLong(executionId)))
+        .filter(execution -> execution.getClass() == QueryExecution.class)
+        .filter(
+            execution ->
+                !execution
+                    .logical()
+                    .exists(
+                        node ->
+                            node instanceof Command && !WRITE_COMMANDS.contains(node.nodeName())))
         .map(SqlQuery::new);
   }
 
@@ -65,12 +82,13 @@ final class SqlQuery {
 
   /**
    * Returns whether a top-k sort that runs its own job can only be this query's result. The
-   * optimizer may copy a side of a join into a subquery.
+   * optimizer may copy a side of a join into a subquery, and a connector may run its own plans.
    */
   boolean returnsTopKSort() {
     LogicalPlan plan = execution.analyzed();
     return hasLimit(plan)
         && !hasSubquery(plan)
+        && !plan.exists(node -> node instanceof LogicalRelation && !readsFiles(node))
         && !plan.exists(node -> !(node instanceof UnaryNode) && hasLimit(node));
   }
 
@@ -86,7 +104,7 @@ final class SqlQuery {
     return switch (leaf.nodeName()) {
       case "Range", "LocalRelation", "OneRowRelation", "CTERelationRef", "HiveTableRelation" ->
           true;
-      case "LogicalRelation" -> ((LogicalRelation) leaf).relation() instanceof HadoopFsRelation;
+      case "LogicalRelation" -> readsFiles(leaf);
       case "LogicalRDD", "ExternalRDD" ->
           filter.test(SparkVersions.callGetter(leaf, "rdd", RDD.class));
       case "InMemoryRelation" -> {
@@ -98,6 +116,10 @@ final class SqlQuery {
       }
       default -> false;
     };
+  }
+
+  private static boolean readsFiles(LogicalPlan relation) {
+    return ((LogicalRelation) relation).relation() instanceof HadoopFsRelation;
   }
 
   private static boolean hasLimit(LogicalPlan plan) {
