@@ -35,6 +35,9 @@ final class RepairQueue {
      */
     boolean mayHaveLastCopy;
 
+    /** Whether the loss of an unwatched server may have that effect too, until the same pass. */
+    boolean mayHaveUnwatchedCopy;
+
     /** How often an event made the group's replication uncertain. */
     long invalidationCount;
 
@@ -82,8 +85,8 @@ final class RepairQueue {
   List<StoredGroup> update(
       List<StoredGroup> groups, ClusterMap map, int serverId, boolean nowLeaving) {
     MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
-    mayHaveUnlistedLastCopy |=
-        hasUnlistedBlocks && (change == null || change.hasLossElsewhere(serverId));
+    boolean lossElsewhere = change == null || change.hasLossElsewhere(serverId);
+    mayHaveUnlistedLastCopy |= hasUnlistedBlocks && lossElsewhere;
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
@@ -118,7 +121,9 @@ final class RepairQueue {
       }
       boolean uncopied = hasUncopiedAppends(entry, nowLeaving);
       entry.pending |= uncopied;
-      entry.mayHaveLastCopy |= uncopied || effect == Effect.LOSS || effect == Effect.MISPLACEMENT;
+      entry.mayHaveUnwatchedCopy |= uncopied || effect == Effect.MISPLACEMENT;
+      entry.mayHaveLastCopy |=
+          effect == Effect.LOSS || (entry.mayHaveUnwatchedCopy && lossElsewhere);
       hiddenBytes += computeHiddenBytes(entry);
       pendingBytes += entry.pending ? group.storedBytes() : 0;
       backlogBytes += entry.backlogged ? group.storedBytes() : 0;
@@ -167,7 +172,7 @@ final class RepairQueue {
     if (entry != null) {
       entry.misplacedVersion = entry.group.version();
       markPending(entry);
-      entry.mayHaveLastCopy = true;
+      entry.mayHaveUnwatchedCopy = true;
     }
   }
 
@@ -196,6 +201,7 @@ final class RepairQueue {
         entry.pending = false;
         pendingBytes -= entry.group.storedBytes();
         entry.mayHaveLastCopy &= !listingComplete;
+        entry.mayHaveUnwatchedCopy &= !listingComplete;
         hiddenBytes += computeHiddenBytes(entry);
       }
     }

@@ -40,7 +40,7 @@ public final class RepairService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
   private static final int MAX_CONCURRENT_PASSES = 4;
   private static final Duration SCAN_DELAY = Duration.ofMillis(250);
-  private static final Duration HEAP_CHECK_DELAY = Duration.ofSeconds(5);
+  private static final Duration DELETION_CHECK_DELAY = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
 
@@ -103,7 +103,7 @@ public final class RepairService implements AutoCloseable {
   private boolean evacuating;
   private boolean excluded;
   private boolean suspended;
-  private boolean heapCheckScheduled;
+  private boolean deletionCheckScheduled;
   private int runningPassCount;
   private boolean warningSuppressed;
   private boolean closed;
@@ -320,8 +320,7 @@ public final class RepairService implements AutoCloseable {
 
   /**
    * While a list of all groups would exhaust the heap, scans omit the applications that have most,
-   * and every byte counts as pending. A deletion starts no scan, so they repeat until the list
-   * fits.
+   * and every byte counts as pending. They repeat until the list fits.
    */
   private void updateSuspension() {
     boolean wasSuspended = suspended;
@@ -330,12 +329,19 @@ public final class RepairService implements AutoCloseable {
       LOG.error(
           "Repair of the largest applications waits, because their groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
     }
-    if (suspended && !heapCheckScheduled) {
-      heapCheckScheduled = true;
+    if (suspended) {
+      scheduleDeletionCheck();
+    }
+  }
+
+  /** Schedules a scan that notices deleted groups, because a deletion starts none. */
+  private void scheduleDeletionCheck() {
+    if (!deletionCheckScheduled) {
+      deletionCheckScheduled = true;
       loop.schedule(
-          HEAP_CHECK_DELAY,
+          DELETION_CHECK_DELAY,
           () -> {
-            heapCheckScheduled = false;
+            deletionCheckScheduled = false;
             scheduleScan();
           });
     }
@@ -396,6 +402,9 @@ public final class RepairService implements AutoCloseable {
             Math.max(uncheckedBytes, queue.getBacklogBytes()),
             queue.getHiddenBytes(),
             leaving);
+    if (progress.hiddenBytes > 0) {
+      scheduleDeletionCheck();
+    }
     boolean backlogFlipped = (previous.backlogBytes == 0) != (progress.backlogBytes == 0);
     if (backlogFlipped) {
       LOG.info("Bytes of groups that wait for a repair: {}", progress.backlogBytes);

@@ -36,6 +36,18 @@ class RepairQueueTest {
   }
 
   @Test
+  void misplacedAppendCountsAsHiddenOnlyAfterALossOnAnotherServer() {
+    queue.update(List.of(GROUP), newMap(1), 1, false);
+    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()));
+    queue.finishPass(queue.startPass(), /* listingComplete= */ false);
+    assertThat(queue.getHiddenBytes()).isZero();
+
+    int unwatchedId = ORDER.get(RepairPolicy.WATCHED_COUNT).serverId();
+    queue.update(List.of(GROUP), newMap(1, unwatchedId), 1, false);
+    assertThat(queue.getHiddenBytes()).isEqualTo(GROUP.storedBytes());
+  }
+
+  @Test
   void checksAGroupWhenAJoinDisplacesAWatchedCandidate() {
     List<Member> members = new ArrayList<>(MAP.getMembers());
     members.remove(ORDER.get(5));

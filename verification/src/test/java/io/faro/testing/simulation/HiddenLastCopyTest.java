@@ -2,6 +2,7 @@ package io.faro.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.client.Application;
 import io.faro.core.ShuffleKey;
 import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.transport.AdminMethods;
@@ -33,6 +34,7 @@ class HiddenLastCopyTest extends SimulationTestBase {
   }
 
   private SimulatedCluster cluster;
+  private Application application;
   private ShuffleKey shuffle;
   private SimulatedServer survivor;
   private SimulatedServer otherHolder;
@@ -43,7 +45,8 @@ class HiddenLastCopyTest extends SimulationTestBase {
   void writeBlock() {
     cluster = startCluster(Topology.withoutRacks(3));
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
-    shuffle = driver.writeShuffle(driver.registerApplication(cluster), 0, "text").handle().getKey();
+    application = driver.registerApplication(cluster);
+    shuffle = driver.writeShuffle(application, 0, "text").handle().getKey();
     List<SimulatedServer> holders = listHolders();
     survivor = holders.get(0);
     otherHolder = holders.get(1);
@@ -127,6 +130,16 @@ class HiddenLastCopyTest extends SimulationTestBase {
     cluster.scheduler.runFor(Duration.ofSeconds(30));
 
     assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isPositive();
+  }
+
+  @Test
+  void repairFinishesWhenTheShuffleIsDeleted() {
+    hideLastCopy(Restart.NEVER);
+
+    cluster.await("the end", application.end());
+    cluster.scheduler.runFor(Duration.ofSeconds(15));
+
+    assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isZero();
   }
 
   @Test
