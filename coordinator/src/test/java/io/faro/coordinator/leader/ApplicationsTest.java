@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
@@ -465,6 +466,31 @@ class ApplicationsTest {
     cluster.runSeconds(3);
 
     assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(450);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
+  void copyOfAServerThatFailsTogetherWithTheLeaderCounts() {
+    reportUsage(server, newWrites(450));
+    server.crash();
+    cluster.failOver();
+    cluster.runSeconds(15);
+    reportUsage(cluster.servers.get(1), newCopies(450));
+
+    assertLease(450, 1_000);
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
+  void surplusCopyDoesNotCountIfItsServerRestartsBeforeReportingIt() {
+    FakeServer holder = cluster.servers.get(1);
+    reportUsage(server, newWrites(450));
+    holder.terminate();
+    reportUsage(holder, newUsage(newShuffle(0, 0, 0, 450)));
+    holder.start();
+    cluster.runSeconds(3);
+
+    assertLease(450, 1_000);
   }
 
   @Test
