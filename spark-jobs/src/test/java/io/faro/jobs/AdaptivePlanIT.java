@@ -21,6 +21,7 @@ import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Adaptive plans whose shuffles have more rows after a loss than when the plan was made. */
 @ForEachSparkVersion
@@ -79,10 +80,8 @@ class AdaptivePlanIT {
   void skipsErrorsOfAJoinWithAnEmptySide(String emptyStage) {
     spark.runApplication(
         (session, context) -> {
-          session.conf().set("spark.sql.ansi.enabled", "true");
-          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
           Dataset<Row> rows = session.range(0, 100, 1, 2).selectExpr("id % 5 AS key", "id");
-          Dataset<Row> quotients = rows.groupBy("key").agg(functions.expr("sum(id) / sum(key)"));
+          Dataset<Row> quotients = divideByZero(session);
           Dataset<Row> empty = rows.where("id < 0").repartition(3, functions.col("id"));
           Dataset<Row> side =
               switch (emptyStage) {
@@ -92,6 +91,48 @@ class AdaptivePlanIT {
               };
           assertThat(quotients.join(side, "key").collectAsList()).isEmpty();
         });
+  }
+
+  @Test
+  @ExpectedToFail("the row count of a stage above a changed shuffle may be outdated")
+  void skipsErrorsOfAJoinWithAnEmptySideAfterAChange() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
+          ids.collectAsList();
+          marker.open();
+          loseAllShuffles(context);
+          Dataset<Row> empty = ids.where("value < 0").selectExpr("bigint(value) % 5 AS key");
+          assertThat(divideByZero(session).join(empty, "key").collectAsList()).isEmpty();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("no mark covers the fact that the right side of the semi join has rows")
+  void skipsErrorsOfAJoinWithAnEmptySideBelowASemiJoin() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> empty = session.range(100).where("id < 0").selectExpr("id % 5 AS key");
+          divideByZero(session)
+              .toDF("key", "quotient")
+              .where("quotient > 0")
+              .join(empty, "key")
+              .createTempView("joined");
+          String text = "SELECT /*+ BROADCAST(a) */ id FROM range(3) a LEFT SEMI JOIN joined";
+          assertThat(session.sql(text).collectAsList()).isEmpty();
+        });
+  }
+
+  /** Returns an aggregate that fails after its exchange, in the stage of a sort-merge join. */
+  private static Dataset<Row> divideByZero(SparkSession session) {
+    session.conf().set("spark.sql.ansi.enabled", "true");
+    session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
+    return session
+        .range(0, 100, 1, 2)
+        .selectExpr("id % 5 AS key", "id")
+        .groupBy("key")
+        .agg(functions.expr("sum(id) / sum(key)"));
   }
 
   @ParameterizedTest
@@ -130,7 +171,8 @@ class AdaptivePlanIT {
     session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
     session.conf().set("spark.sql.optimizer.canChangeCachedPlanOutputPartitioning", "true");
     Dataset<Integer> ids = createGrowingRddIds(session, context, marker);
-    Dataset<Row> largeIds = ids.where("value >= 5").toDF("key");
+    // A nullable key would put a filter between the cache and the join.
+    Dataset<Row> largeIds = ids.where("value >= 5").selectExpr("coalesce(value, 0) AS key");
     if (cachesSide) {
       largeIds.cache();
     }

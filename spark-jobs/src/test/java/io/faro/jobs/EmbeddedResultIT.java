@@ -102,6 +102,18 @@ class EmbeddedResultIT {
   }
 
   @Test
+  @ExpectedToFail("the jobs of an iterator have no execution id that would identify their query")
+  void acceptsNewIteratorOverAShuffleThatWasBroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          base.join(broadcastSizes(base), "group").collectAsList();
+          loseFirstShuffle(context);
+          assertThat(base.select("group").toLocalIterator()).toIterable().hasSize(ID_COUNT);
+        });
+  }
+
+  @Test
   void acceptsJobsAfterACollectedTopKSort() {
     spark.runApplication(
         (session, context) -> {
