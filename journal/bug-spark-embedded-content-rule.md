@@ -21,4 +21,4 @@ The order of a Python dict was reported as ignored too. It has counted since `c0
 
 **Cost.** After such a change, jobs that contain no old result fail too, until the shuffled Dataset or RDD is created again.
 Spark runs a collected `orderBy(...).limit(...)` in an operator's scope, like a subquery, so it marks its shuffles too.
-Both worked in 0.2.0, and [a later change](bug-spark-new-queries-after-change.md) accepts most of these jobs again.
+Both worked in 0.2.0, and [a later change](bug-spark-new-queries-after-change.md) fixed the second.

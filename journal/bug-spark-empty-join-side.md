@@ -17,6 +17,6 @@ Each rule now acts only in the application that has injected it.
 **Tests.** `AdaptivePlanIT.skipsErrorsOfAJoinWithAnEmptySide` and `failsPlanWhoseRemovedSideIsNoLongerEmpty`.
 
 **Changed test.** `keepsJoinWithAnEmptySide` required a right rerun of the same Dataset after the change. That contradicts P118: a plan that skips the errors has no join left to run. The rerun now fails with an error,
-and a new query is right; in 0.2.0 the rerun was wrong. The old assertions remain for a user who excludes the rule (`keepsJoinWithAnEmptySideIfTheUserExcludesTheRule`).
+as do new queries on that shuffle; in 0.2.0 the rerun was wrong. The old assertions remain for a user who excludes the rule (`keepsJoinWithAnEmptySideIfTheUserExcludesTheRule`).
 
 **Cost.** After a loss that changes a shuffle below a removed empty stage, jobs are refused as after a broadcast.

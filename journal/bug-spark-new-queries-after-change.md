@@ -1,30 +1,27 @@
-# Every job failed on a changed shuffle that had been embedded
+# Every job fails on a changed shuffle that has been embedded
 
-**Found by** a reviewer (a model) of [the rule](bug-spark-embedded-content-rule.md) that caused it. After a loss in a random shuffle that a broadcast had read, even `count` failed, which worked in 0.2.0 (P129).
+**Found by** a reviewer (a model) of [the rule](bug-spark-embedded-content-rule.md) that causes it. After a loss in a random shuffle that a broadcast has read, even `count` fails, which worked in 0.2.0 (P129).
 
-**Fix.** The earlier attempts guessed which jobs contain an old result, and each miss was a wrong answer. The driver now accepts only jobs that are known to contain none, so a miss is a failure:
+**Fixed.** Two kinds of job no longer count as embedded:
 
-| Accepted | Why it holds no old result |
+- A collected top-k sort, if the analyzed plan has no subquery, no limit below a join, and no connector that may run its own plans. The first version exempted every job in the sort's scope, and a tester (a model) lost half the rows of a join:
+  the optimizer's Bloom filter is a subquery that inherits that scope. Only the job whose tasks return the sorted rows is now exempt.
+- A PySpark function above 1 MiB. It is searched in its broadcast's file, up to 32 MiB and unless that file is encrypted.
+
+**What failed.** A third attempt to accept new jobs listed those that are known to be free of old results: RDDs older than every result, and queries that are newer and read only such RDDs, files and constants.
+It passed the earlier testers' cases and 840 random plans under losses. Testers (models) then found two wrong answers:
+
+| Case | Cause |
 |---|---|
-| An RDD that is older than every result, and is no checkpoint | Its closure was complete before they existed. |
-| An RDD in the scope of a method of the RDD API that embeds nothing, or a Python function without such a method | SQL creates its RDDs in an operator's scope. |
-| A query that is newer than every result, has no subquery, and reads only known sources and accepted RDDs | It computes its own broadcasts. The check of its sources covers the inputs of those. |
+| An old RDD inside `foreachBatch` | Its job inherits the execution id of the micro-batch, which is a new query over files. |
+| A pivot whose columns came from an empty stage | The removed stage's mark did not say that newer queries may contain the result. |
 
-Two kinds of job no longer count as embedded. A top-k sort does not if the analyzed plan has no subquery, and no limit below a join, which pruning could copy into one.
-A PySpark function above 1 MiB is searched in its broadcast's file, up to 32 MiB and unless that file is encrypted.
+The first was patched. After the second, the acceptance was removed, because each miss is a wrong answer. `acceptsNewQueryThatEmbedsNothing` is expected to fail; no proof shows that it must.
 
 **Proof that a new broadcast must fail.** Let `a` be a checkpoint of `range.join(broadcast(s))`, and let the shuffle `s` change. If the same query may run again, its Dataset `b` holds the new broadcast.
 `b.checkpoint()` and the union of both checkpoints' RDDs then have no shuffle in their lineage, so Spark calls no code of the plugin that could stop them, and they mix two contents.
 The only point of refusal is the job that embeds the new content. `acceptsNewQueryOnAShuffleThatWasBroadcast` therefore stays an expected failure.
 
-**What failed.** A tester (a model) got wrong group sizes from an old RDD inside `foreachBatch`: its job inherits the execution id of the micro-batch, which is a new query over files.
-The id of a micro-batch, or of a command that may call a connector, now identifies no query (`failsOldRddInsideForeachBatch`).
-The same tester lost half the rows of a join below a top-k sort: the optimizer's Bloom filter is a subquery that the analyzed plan lacks, and its job inherits the sort's scope.
-Only the job whose tasks return the sorted rows is now exempt (`failsRerunOfATopKSortWithARuntimeFilter`).
+**Tests.** In `EmbeddedResultIT`: `acceptsJobsAfterACollectedTopKSort`, the two `failsRerunOfATopKSort...`, `failsOldRddInsideForeachBatch` and `failsPivotWhoseColumnsWereCollectedFromAnEmptyStage`. In `PySparkIT`: `check_large_function`.
 
-**Open, without a proof.** Jobs outside the table still fail: iterators and `rdd` of a new Dataset, which have no execution id, and queries with a subquery, a checkpoint, a newer cache or another kind of source.
-
-**Tests.** `EmbeddedResultIT.acceptsNewQueriesThatEmbedNothing`, `acceptsJobsAfterACollectedTopKSort`, `failsRerunOfATopKSortWithATopKSubquery`, `refusesToBroadcastTheNewContentOfAShuffleThatWasBroadcast`, and `PySparkIT`.
-Three tests that required or allowed a failed `count` now require the right answer.
-
-**Cost.** The scheduler's thread reads a large Python function once for each attempt of a result stage. The plugin reads three more private fields of Spark.
+**Cost.** The scheduler's thread reads a large Python function once for each attempt of a result stage.

@@ -11,8 +11,7 @@
 
 **Cause.** Each runs an ordinary action, which the plugin took for a result that goes to the user.
 
-**Fix.** These jobs now mark their shuffles as [embedded](bug-spark-embedded-content-rule.md). After `pivot` and `sliding`, [no later job](bug-spark-new-queries-after-change.md) is known to be free of the result:
-any new query may contain the columns, and a sliding RDD is older than its job.
+**Fix.** These jobs now mark their shuffles as [embedded](bug-spark-embedded-content-rule.md).
 
 **Rejected.** Marking the shuffles of every finished job would cover all libraries, but would fail every rerun after a change, against P129.
 

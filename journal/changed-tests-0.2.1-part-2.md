@@ -15,7 +15,7 @@ Ids such as P28 are those of the testers' list of promises.
 | Simulation, `hideBlocks` | **weaker in `9515d9f`;** restored by `58440e0` | The fault was lengthened after seed 9510050 failed. The test was right: the status was clean while a block's last copy was on a failed disk, against P51. I reproduced the failure on `877ab12`. The seed now draws other faults, so it proves nothing. The bug is now [fixed](bug-status-ignores-failed-disk.md). |
 | Simulation, removals and replacements | stricter | Three fault kinds no longer allow a loss, except to a `disk` read while a replaced server is paused or off. |
 | `SimulationTest`, seeds 1 to 120 | as strict | There are 43 fault kinds instead of 42, so each seed draws other faults. With only the 42 kinds, the 120 seeds pass on `6d11194`. |
-| `EmbeddedResultIT`, reruns after an error | **weaker** | Three tests required that a new query on the same shuffle is right. They now create the shuffle again, and one requires that a plain `count` fails. The old assertions were valid (P129). A [later fix](bug-spark-new-queries-after-change.md) restored the `count`. One expected failure shows the rest. |
+| `EmbeddedResultIT`, reruns after an error | **weaker** | Three tests required that a new query on the same shuffle is right. They now create the shuffle again, and one requires that a plain `count` fails. The old assertions were valid (P129). Two expected failures now show [the regression](bug-spark-new-queries-after-change.md). |
 | `EmbeddedResultIT.keepsLimitOrFails...` (expected failure, removed) | stricter | `AdaptivePlanIT.keepsLimit` accepts no error. |
 | `EmbeddedResultIT`, other edits | as strict | One error must now contain "is nondeterministic", but anywhere in its stack trace. |
 | `PickleHasherTest`, `recomputation.py` | stricter on wrong answers, **weaker on survival** | Dicts in another order had to survive a loss, and must now count as changed. A program can observe that order, so the change is defensible. New jobs cover lists, sums and dicts over fixed input, which closes the first part's gap. |
@@ -46,7 +46,7 @@ The other modified test files only gained tests or helpers. No existing file of 
 | P46 | A server with only foreign directories does not exit. | [Yes](storage-contradictions.md) |
 | P20 | Redirects go first only up to a quarter of the buffer. | [Yes](bug-false-redirects.md), together with equal shares |
 | P135 | A referenced Dataset keeps its shuffles. | [Yes](spark-promises-0.2.1.md) |
-| P129 | A rerun fails if a broadcast, subquery, checkpoint or similar result has read the changed shuffle. | Yes for the same plan, and for [a new query that embeds the shuffle again](bug-spark-new-queries-after-change.md). Most other new queries work again; **no** for the rest, which that entry lists. |
+| P129 | A rerun fails if a broadcast, subquery, checkpoint or similar result has read the changed shuffle. | Yes for the same plan, and for [a new query that embeds the shuffle again](bug-spark-new-queries-after-change.md). **No** for other new queries: three attempts failed. Top-k sorts and large PySpark functions are fixed. |
 | P130 | More deterministic jobs count as changed. | [Yes](bug-spark-false-changes.md) for sums that spilled, and for dict order. **No** for equal records with other bytes: the attempts for [Kryo](bug-spark-false-changes.md) and for [Python classes](bug-spark-pickled-code.md) failed. |
 | P118 | A join with an empty side reports errors that the built-in shuffle skips. | [Fixed](bug-spark-empty-join-side.md), except in two cases: after a change below that side, and (**no** proof) beside a semi or anti join without a condition or a broadcast. |
 | P125 | Before a stage's last attempt, all maps run again. | [Fixed](bug-spark-last-attempt.md): that now happens only in an extra attempt, where 0.2.0 aborted. |

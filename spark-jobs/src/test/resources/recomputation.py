@@ -100,7 +100,7 @@ def check_zip_with_index(context: SparkContext, closure_bytes: int = 0) -> None:
     padding = bytes(closure_bytes)
     indexed = ids.map(lambda row: (row, len(padding))).zipWithIndex()
     lose_last_shuffle(context)
-    assert ids.count() == ID_COUNT
+    assert_fails_as_nondeterministic(ids.count)
     try:
         distinct_count = len(set(indexed.values().collect()))
         raise AssertionError(f"the job returned {distinct_count} of {ID_COUNT} indexes without an error")

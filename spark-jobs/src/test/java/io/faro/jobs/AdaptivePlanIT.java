@@ -113,7 +113,12 @@ class AdaptivePlanIT {
   void skipsErrorsOfAJoinWithAnEmptySideBelowASemiJoin() {
     spark.runApplication(
         (session, context) -> {
-          Dataset<Row> empty = session.range(100).where("id < 0").selectExpr("id % 5 AS key");
+          Dataset<Row> empty =
+              session
+                  .range(0, 100, 1, 2)
+                  .selectExpr("id % 5 AS key", "id")
+                  .where("id < 0")
+                  .repartition(3, functions.col("id"));
           divideByZero(session)
               .toDF("key", "quotient")
               .where("quotient > 0")
@@ -181,8 +186,6 @@ class AdaptivePlanIT {
     marker.open();
     loseAllShuffles(context);
     assertThatThrownBy(smallIds::collectAsList).hasMessageContaining("is nondeterministic");
-    assertThat(ids.join(largeIds, functions.expr("value = key"), "anti").collectAsList())
-        .hasSize(5);
   }
 
   @Test

@@ -32,8 +32,6 @@ import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
@@ -102,14 +100,14 @@ class EmbeddedResultIT {
   }
 
   @Test
-  @ExpectedToFail("the jobs of an iterator have no execution id that would identify their query")
-  void acceptsNewIteratorOverAShuffleThatWasBroadcast() {
+  @ExpectedToFail("no job is known to be free of the old broadcast")
+  void acceptsNewQueryThatEmbedsNothing() {
     spark.runApplication(
         (session, context) -> {
           Dataset<Row> base = createRandomGroups(session, context);
           base.join(broadcastSizes(base), "group").collectAsList();
           loseFirstShuffle(context);
-          assertThat(base.select("group").toLocalIterator()).toIterable().hasSize(ID_COUNT);
+          assertThat(base.select("group").collectAsList()).hasSize(ID_COUNT);
         });
   }
 
@@ -165,33 +163,9 @@ class EmbeddedResultIT {
           query.collectAsList();
           assertThat(query.queryExecution().executedPlan().toString()).contains("might_contain");
           loseFirstShuffle(context);
-          uncachedRows.count();
+          // This job finds the change, and fails too.
+          assertThatThrownBy(uncachedRows::count).hasMessageContaining("is nondeterministic");
           assertThatThrownBy(query::collectAsList).hasMessageContaining("is nondeterministic");
-        });
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void acceptsNewQueriesThatEmbedNothing(boolean cachesInput) throws IOException {
-    String outputDirectory = environment.createDirectory().resolve("output").toString();
-    spark.runApplication(
-        (session, context) -> {
-          Dataset<Row> base = createRandomGroups(session, context);
-          JavaRDD<Row> uncachedRows = base.select("group").javaRDD();
-          if (cachesInput) {
-            base.cache();
-          }
-          Dataset<Row> oldQuery = base.join(broadcastSizes(base), "group");
-          Dataset<Row> oldRows = session.createDataFrame(oldQuery.javaRDD(), oldQuery.schema());
-          loseFirstShuffle(context);
-          assertThat(uncachedRows.count()).isEqualTo(ID_COUNT);
-          session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
-          Dataset<Row> sizes = base.groupBy("group").count().toDF("group", "size");
-          base.join(sizes, "group").write().parquet(outputDirectory);
-          assertGroupSizes(session.read().parquet(outputDirectory).collectAsList());
-          assertGroupSizes(base.join(sizes, "group").collectAsList());
-          assertThatThrownBy(oldRows.where("size > 0")::collectAsList)
-              .hasMessageMatching(NONDETERMINISM_ERROR);
         });
   }
 
@@ -240,6 +214,21 @@ class EmbeddedResultIT {
         (session, context) -> {
           Dataset<Row> counts =
               createRandomGroups(session, context).groupBy().pivot("group").count();
+          loseFirstShuffle(context);
+          assertThatThrownBy(counts::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @Test
+  void failsPivotWhoseColumnsWereCollectedFromAnEmptyStage() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> counts =
+              createRandomGroups(session, context)
+                  .where("`group` < 0")
+                  .groupBy("group")
+                  .pivot("group")
+                  .count();
           loseFirstShuffle(context);
           assertThatThrownBy(counts::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
         });
@@ -298,7 +287,7 @@ class EmbeddedResultIT {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
           loseFirstShuffle(context);
-          assertAllIds(ids.map(id -> id).collect());
+          assertThatThrownBy(ids::count).hasMessageMatching(NONDETERMINISM_ERROR);
           assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
           JavaRDD<Integer> newIds = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           assertThat(newIds.zipWithIndex().values().distinct().count()).isEqualTo(ID_COUNT);
@@ -313,7 +302,7 @@ class EmbeddedResultIT {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           JavaPairRDD<Integer, Long> indexed = ids.zipWithIndex();
           loseFirstShuffle(context);
-          assertAllIds(ids.map(id -> id).collect());
+          assertThatThrownBy(ids::count).hasMessageMatching(NONDETERMINISM_ERROR);
           assertThatThrownBy(indexed::collect).hasMessageMatching(NONDETERMINISM_ERROR);
         });
   }

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.spark.api.python.PairwiseRDD;
 import org.apache.spark.api.python.PythonRDD;
 import org.apache.spark.rdd.MapPartitionsRDD;
 import org.apache.spark.rdd.PartitionwiseSampledRDD;
@@ -18,8 +17,7 @@ import scala.Tuple3;
 /**
  * Recognizes the jobs whose result Spark embeds in other RDDs and cannot recompute, such as
  * broadcasts, subqueries, checkpoints, and the offsets of {@code zipWithIndex}. No dependency shows
- * which RDDs contain such a result. So once a shuffle from which it derives has changed, a job may
- * use that shuffle only if it is known to contain no such result, and to create none.
+ * which RDDs contain such a result. So the shuffles from which it derives must never change.
  */
 final class EmbeddedContent {
   /** A scope is named after a method of the RDD API, or after a capitalized SQL operator. */
@@ -33,67 +31,25 @@ final class EmbeddedContent {
 
   private static final String SLIDING_CLASS = "org.apache.spark.mllib.rdd.SlidingRDD";
 
-  /**
-   * What a finished job embeds.
-   *
-   * @param lastCleanRddId see {@link Embedding}
-   */
-  record JobResult(Set<Integer> shuffleIds, int lastCleanRddId) {
-    static final JobResult NONE = new JobResult(Set.of(), -1);
-  }
-
   private EmbeddedContent() {}
 
-  static JobResult describeResult(ResultStage stage, Lineage lineage, Properties properties) {
+  /** Returns the shuffles whose content is embedded once the job of {@code stage} has finished. */
+  static Set<Integer> listShuffleIds(ResultStage stage, Lineage lineage, Properties properties) {
     RDD<?> rdd = stage.rdd();
-    // A sliding RDD exists before its job, and any later query may contain a pivot's columns.
-    if (collectsSlidingHeads(rdd)
-        || findQuery(properties).map(query -> query.collectsPivotValues()).orElse(false)) {
-      return new JobResult(lineage.getShuffleIds(), -1);
-    }
     String scope = properties.getProperty("spark.rdd.scope", "");
     boolean isOperatorJob =
         properties.getProperty("spark.job.tags", "").contains("broadcast exchange")
             || (OPERATOR_SCOPE.matcher(scope).find() && !returnsTopKSort(rdd, scope, properties));
     boolean isEmbedded =
         METHOD_SCOPE.matcher(scope).find()
+            || collectsSlidingHeads(rdd)
+            || findQuery(properties).map(query -> query.collectsPivotValues()).orElse(false)
             || (rdd instanceof PythonRDD python
                 && PythonFunctions.mayContainName(python, PYTHON_METHOD))
             || (isOperatorJob && !acceptsAnyResult(stage));
-    return new JobResult(
-        isEmbedded
-            ? lineage.getShuffleIds()
-            : lineage.listShuffleIdsOf(EmbeddedContent::awaitsCheckpoint),
-        rdd.id());
-  }
-
-  /** Returns whether a job's {@code lineage} is known to contain no result of {@code embedding}. */
-  static boolean isClean(Lineage lineage, Properties properties, Embedding embedding) {
-    return embedding.lastCleanRddId() >= 0
-        && (isClean(lineage, embedding)
-            || findQuery(properties)
-                .filter(query -> query.getId() >= embedding.firstCleanQueryId())
-                .map(query -> query.readsOnly(rdd -> isClean(new Lineage(rdd), embedding)))
-                .orElse(false));
-  }
-
-  private static boolean isClean(Lineage lineage, Embedding embedding) {
-    return lineage.getRdds().stream()
-        .allMatch(
-            rdd ->
-                rdd.checkpointData().isEmpty()
-                    && (rdd.id() <= embedding.lastCleanRddId() || holdsNoResult(rdd)));
-  }
-
-  private static boolean holdsNoResult(RDD<?> rdd) {
-    if (rdd instanceof PythonRDD python) {
-      return !PythonFunctions.mayContainName(python, PYTHON_METHOD);
-    }
-    return rdd instanceof PairwiseRDD
-        || rdd.scope()
-            .map(scope -> scope.toJson())
-            .exists(
-                json -> !OPERATOR_SCOPE.matcher(json).find() && !METHOD_SCOPE.matcher(json).find());
+    return isEmbedded
+        ? lineage.getShuffleIds()
+        : lineage.listShuffleIdsOf(EmbeddedContent::awaitsCheckpoint);
   }
 
   /** Spark checkpoints such an RDD after the next job that depends on it. */

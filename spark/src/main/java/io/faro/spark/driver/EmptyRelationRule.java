@@ -79,9 +79,7 @@ final class EmptyRelationRule extends Rule<LogicalPlan> {
   }
 
   private boolean markEmptyShuffle(DriverShuffle shuffle) {
-    RDD<?> input = shuffle.getDependency().rdd();
-    return markInputs(input)
-        && shuffle.getContent().markEmpty(Embedding.create(ContentChange.NONE, input.id()));
+    return markInputs(shuffle.getDependency().rdd()) && shuffle.getContent().markEmpty();
   }
 
   private boolean markInputs(RDD<?> rdd) {
@@ -89,8 +87,7 @@ final class EmptyRelationRule extends Rule<LogicalPlan> {
     if (contents.stream().anyMatch(content -> content.getLastChange().sequence() > 0)) {
       return false;
     }
-    Embedding embedding = Embedding.create(ContentChange.NONE, rdd.id());
-    contents.forEach(content -> content.markEmbedded(embedding));
+    contents.forEach(content -> content.markEmbedded(ContentChange.NONE));
     return true;
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.WeakHashMap;
 import org.apache.spark.Dependency;
 import org.apache.spark.ShuffleDependency;
@@ -25,8 +26,8 @@ import scala.Option;
  * <p>Before each stage attempt it pins the content of the stage's inputs, and the attempt's tasks
  * can read no other. The whole attempt thus computes one version of its RDD. Nothing in its lineage
  * that derives from an earlier version survives: map outputs and cached partitions are recomputed,
- * and the job fails if it has delivered results, or if it may contain an {@link EmbeddedContent
- * embedded} result of such a version.
+ * and the job fails if it has delivered results, or if such a version has been {@link
+ * EmbeddedContent embedded} anywhere.
  *
  * <p>Confined to the scheduler's thread.
  */
@@ -36,7 +37,8 @@ final class ReadConsistency {
     final Map<Integer, ContentChange> versionsByAttempt = new HashMap<>();
     ResultSequences.@Nullable Sequence sequence;
 
-    EmbeddedContent.JobResult result = EmbeddedContent.JobResult.NONE;
+    /** The shuffles whose content is embedded once the job has finished. */
+    Set<Integer> embeddedShuffleIds = Set.of();
   }
 
   private final DAGScheduler scheduler;
@@ -104,7 +106,7 @@ final class ReadConsistency {
       try {
         state.sequence.recordResult(version);
         if (((ResultStage) stage).activeJob().exists(ReadConsistency::lacksOneTask)) {
-          markEmbedded(state.result, version);
+          markEmbedded(shuffles.listContents(state.embeddedShuffleIds), version);
         }
       } catch (ContentConflictException e) {
         abortJobs(stage, e);
@@ -122,11 +124,11 @@ final class ReadConsistency {
     StageState state = statesByStage.computeIfAbsent(stage, ignored -> new StageState());
     state.versionsByAttempt.put(stage.latestInfo().attemptNumber(), version);
 
-    Properties properties = findProperties(stage);
-    if (stage instanceof ResultStage resultStage) {
-      state.result = EmbeddedContent.describeResult(resultStage, lineage, properties);
+    for (ShuffleContent content : shuffles.listContents(lineage.getShuffleIds())) {
+      if (content.hasChangedSinceEmbedding()) {
+        throw EmbeddedContent.createConflict(content.getLastChange());
+      }
     }
-    checkEmbeddings(lineage, properties, state.result);
 
     if (stage instanceof ShuffleMapStage mapStage) {
       shuffles
@@ -137,35 +139,14 @@ final class ReadConsistency {
         state.sequence = sequences.addJob((ResultStage) stage);
       }
       state.sequence.checkVersion(version);
+      state.embeddedShuffleIds =
+          EmbeddedContent.listShuffleIds((ResultStage) stage, lineage, findProperties(stage));
     }
     cachedRdds.prepareAttempt(stage, lineage, rdd -> Objects.requireNonNull(versions.get(rdd)));
   }
 
-  /**
-   * Throws if a job may contain the earlier content of one of its shuffles. It must not embed the
-   * new content either, because a job without any shuffle could then combine the two results.
-   */
-  private void checkEmbeddings(
-      Lineage lineage, Properties properties, EmbeddedContent.JobResult result) {
-    Embedding staleEmbedding = Embedding.NONE;
-    ContentChange change = ContentChange.NONE;
-    for (ShuffleContent content : shuffles.listContents(lineage.getShuffleIds())) {
-      Embedding embedding = content.findStaleEmbedding().orElse(null);
-      if (embedding != null) {
-        staleEmbedding = staleEmbedding.merge(embedding);
-        change = ContentChange.selectLatest(change, content.getLastChange());
-      }
-    }
-    if (change.sequence() > 0
-        && !(result.shuffleIds().isEmpty()
-            && EmbeddedContent.isClean(lineage, properties, staleEmbedding))) {
-      throw EmbeddedContent.createConflict(change);
-    }
-  }
-
   /** Throws if another job has found a change while the tasks of {@code version} were running. */
-  private void markEmbedded(EmbeddedContent.JobResult result, ContentChange version) {
-    List<ShuffleContent> contents = shuffles.listContents(result.shuffleIds());
+  private static void markEmbedded(List<ShuffleContent> contents, ContentChange version) {
     for (ShuffleContent content : contents) {
       if (content.getLastChange().sequence() > version.sequence()) {
         throw new ContentConflictException(
@@ -174,8 +155,7 @@ final class ReadConsistency {
                 .describeConflict("the tasks of this job have read", "Run the job again"));
       }
     }
-    contents.forEach(
-        content -> content.markEmbedded(Embedding.create(version, result.lastCleanRddId())));
+    contents.forEach(content -> content.markEmbedded(version));
   }
 
   private static boolean lacksOneTask(ActiveJob job) {

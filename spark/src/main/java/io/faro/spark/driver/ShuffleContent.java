@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.spark.scheduler.MapStatus;
@@ -36,7 +35,8 @@ final class ShuffleContent {
   private ContentChange inputVersion = ContentChange.NONE;
   private volatile ContentChange lastChange = ContentChange.NONE;
 
-  private Embedding embedding = Embedding.NONE;
+  /** The sequence of the oldest version that has {@link EmbeddedContent embedded} this shuffle. */
+  private long embeddedSequence = Long.MAX_VALUE;
 
   /** Whether a plan relies on an empty shuffle, and whether any pinned content was not empty. */
   private boolean assumedEmpty;
@@ -60,27 +60,26 @@ final class ShuffleContent {
     return lastChange;
   }
 
-  /** Records that a result from this shuffle is embedded in other RDDs. */
-  synchronized void markEmbedded(Embedding addedEmbedding) {
-    embedding = embedding.merge(addedEmbedding);
+  /** Records that a result, which has {@code version}, is embedded in other RDDs. */
+  synchronized void markEmbedded(ContentChange version) {
+    embeddedSequence = Math.min(embeddedSequence, version.sequence());
   }
 
   /**
    * Records that a plan relies on this shuffle being empty, which no stage may have pinned yet.
    * Returns false, and records nothing, if it has had other content.
    */
-  synchronized boolean markEmpty(Embedding addedEmbedding) {
+  synchronized boolean markEmpty() {
     if (hadRecords || lastChange.sequence() > 0) {
       return false;
     }
     assumedEmpty = true;
-    markEmbedded(addedEmbedding);
+    markEmbedded(ContentChange.NONE);
     return true;
   }
 
-  /** Returns the embedded results, if the content has changed since any of them. */
-  synchronized Optional<Embedding> findStaleEmbedding() {
-    return Optional.of(embedding).filter(oldest -> lastChange.sequence() > oldest.sequence());
+  synchronized boolean hasChangedSinceEmbedding() {
+    return lastChange.sequence() > embeddedSequence;
   }
 
   /** Unregisters the outputs that were not computed from {@code version} of the input. */

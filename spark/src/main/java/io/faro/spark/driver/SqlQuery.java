@@ -2,10 +2,6 @@ package io.faro.spark.driver;
 
 import io.faro.spark.compat.SparkVersions;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Predicate;
-import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.Command;
@@ -16,9 +12,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
 import org.apache.spark.sql.catalyst.plans.logical.UnaryNode;
 import org.apache.spark.sql.execution.QueryExecution;
-import org.apache.spark.sql.execution.QueryExecution$;
 import org.apache.spark.sql.execution.SQLExecution;
-import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 
@@ -27,9 +21,6 @@ import org.apache.spark.sql.execution.datasources.LogicalRelation;
  * computes such a plan may hold its lock while it waits for the scheduler.
  */
 final class SqlQuery {
-  private static final Set<String> WRITE_COMMANDS =
-      Set.of("InsertIntoHadoopFsRelationCommand", "InsertIntoHiveTable");
-
   private final QueryExecution execution;
 
   private SqlQuery(QueryExecution execution) {
@@ -37,29 +28,14 @@ final class SqlQuery {
   }
 
   /**
-   * Finds no micro-batch, and no command other than a write of files. They can call the job's or a
-   * connector's code, whose own jobs then inherit {@code executionId}.
+   * Finds no micro-batch and no command. They can call the job's or a connector's code, whose own
+   * jobs then inherit {@code executionId}.
    */
   static Optional<SqlQuery> findQuery(String executionId) {
     return Optional.ofNullable(SQLExecution.getQueryExecution(Long.parseLong(executionId)))
         .filter(execution -> execution.getClass() == QueryExecution.class)
-        .filter(
-            execution ->
-                !execution
-                    .logical()
-                    .exists(
-                        node ->
-                            node instanceof Command && !WRITE_COMMANDS.contains(node.nodeName())))
+        .filter(execution -> !execution.logical().exists(Command.class::isInstance))
         .map(SqlQuery::new);
-  }
-
-  static long getNextId() {
-    return SparkVersions.getField(QueryExecution$.MODULE$, "_nextExecutionId", AtomicLong.class)
-        .get();
-  }
-
-  long getId() {
-    return execution.id();
   }
 
   /** Returns whether this is the query with which {@code pivot} finds its columns. */
@@ -90,32 +66,6 @@ final class SqlQuery {
         && !hasSubquery(plan)
         && !plan.exists(node -> node instanceof LogicalRelation && !readsFiles(node))
         && !plan.exists(node -> !(node instanceof UnaryNode) && hasLimit(node));
-  }
-
-  /** Returns whether each source is known to be a file, a constant, or a matching RDD. */
-  boolean readsOnly(Predicate<RDD<?>> filter) {
-    LogicalPlan plan = execution.withCachedData();
-    return !hasSubquery(plan)
-        && SparkVersions.getSequence(plan, "collectLeaves", LogicalPlan.class).stream()
-            .allMatch(leaf -> isAcceptedSource(leaf, filter));
-  }
-
-  private static boolean isAcceptedSource(LogicalPlan leaf, Predicate<RDD<?>> filter) {
-    return switch (leaf.nodeName()) {
-      case "Range", "LocalRelation", "OneRowRelation", "CTERelationRef", "HiveTableRelation" ->
-          true;
-      case "LogicalRelation" -> readsFiles(leaf);
-      case "LogicalRDD", "ExternalRDD" ->
-          filter.test(SparkVersions.callGetter(leaf, "rdd", RDD.class));
-      case "InMemoryRelation" -> {
-        // The getter would take a lock, and build a missing RDD.
-        RDD<?> cache =
-            SparkVersions.getField(
-                ((InMemoryRelation) leaf).cacheBuilder(), "_cachedColumnBuffers", RDD.class);
-        yield cache != null && filter.test(cache);
-      }
-      default -> false;
-    };
   }
 
   private static boolean readsFiles(LogicalPlan relation) {
