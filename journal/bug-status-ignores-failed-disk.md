@@ -15,6 +15,7 @@ A missing disk has no known groups, so the same mark exists once for the server,
 - Counting every hidden block would never show the end of the repair after a single disk failure, which is the usual case.
 - At first a planned restart with a missing disk counted too, and `history/decommission-missing-disk` never saw the end of the repair. The map of the stop is now loaded although its checkpoint is incomplete.
 - A misplaced append alone marked a group too. A tester (a model) showed that the peers' own repair pushes are such appends, so one failed disk was counted for good (`RepairQueueTest.misplacedAppend...`).
+- That correction missed a misplaced copy on a server that was already dead, whose crash changes no map. Another tester (a model) got a clean status with 31 MB only on the failed disk. A misplaced append now counts while any other server is dead, so a failed disk can then stay counted without need.
 - A deletion starts no scan, so a deleted group stayed counted (seed 15001857). Scans now repeat every 5 s while bytes are hidden.
 - Checking marked groups periodically would read a bad sector again and again, and each failure starts a check on the whole fleet.
 

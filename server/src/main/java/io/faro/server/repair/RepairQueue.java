@@ -68,6 +68,9 @@ final class RepairQueue {
   /** As {@link Entry#mayHaveLastCopy}, for the blocks that no stored group includes. */
   private boolean mayHaveUnlistedLastCopy;
 
+  /** A dead server may have taken a misplaced copy, and its crash does not change the map. */
+  private boolean hasDeadPeer;
+
   /**
    * Creates a queue.
    *
@@ -87,6 +90,9 @@ final class RepairQueue {
     MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
     boolean lossElsewhere = change == null || change.hasLossElsewhere(serverId);
     mayHaveUnlistedLastCopy |= hasUnlistedBlocks && lossElsewhere;
+    hasDeadPeer =
+        map.getMembers().stream()
+            .anyMatch(member -> member.serverId() != serverId && RepairPolicy.isDead(member));
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
@@ -123,7 +129,7 @@ final class RepairQueue {
       entry.pending |= uncopied;
       entry.mayHaveUnwatchedCopy |= uncopied || effect == Effect.MISPLACEMENT;
       entry.mayHaveLastCopy |=
-          effect == Effect.LOSS || (entry.mayHaveUnwatchedCopy && lossElsewhere);
+          effect == Effect.LOSS || (entry.mayHaveUnwatchedCopy && (lossElsewhere || hasDeadPeer));
       hiddenBytes += computeHiddenBytes(entry);
       pendingBytes += entry.pending ? group.storedBytes() : 0;
       backlogBytes += entry.backlogged ? group.storedBytes() : 0;
@@ -173,6 +179,7 @@ final class RepairQueue {
       entry.misplacedVersion = entry.group.version();
       markPending(entry);
       entry.mayHaveUnwatchedCopy = true;
+      entry.mayHaveLastCopy |= hasDeadPeer;
     }
   }
 

@@ -48,6 +48,20 @@ class RepairQueueTest {
   }
 
   @Test
+  void misplacedAppendCountsAsHiddenIfAnotherServerWasAlreadyDead() {
+    List<Member> members = new ArrayList<>(MAP.getMembers());
+    members.set(1, new Member(2, new Address("server", 2), 2, Member.Status.DEAD, 1));
+    ClusterMap map = new ClusterMap(2, members);
+    queue.update(List.of(), map, 1, false);
+    queue.update(List.of(GROUP), map, 1, false);
+
+    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()));
+    queue.finishPass(queue.startPass(), /* listingComplete= */ false);
+
+    assertThat(queue.getHiddenBytes()).isEqualTo(GROUP.storedBytes());
+  }
+
+  @Test
   void checksAGroupWhenAJoinDisplacesAWatchedCandidate() {
     List<Member> members = new ArrayList<>(MAP.getMembers());
     members.remove(ORDER.get(5));
