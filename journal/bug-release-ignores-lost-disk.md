@@ -6,6 +6,9 @@
 
 **Fix.** A lock records the disks that are in service. Its release fails while one of them is failed, hung or missing, and the lock stays. A disk that was dead before does not count, so it blocks no maintenance.
 
-**Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`.
+A second tester, a model, found three gaps. Erasing all disks passed; it now fails if an application has `disk` durability, because repair restores everything else. The failed run could not be repeated; the next run now takes its lock over.
+And a lock from a leader that had not heard the server recorded no disk; a renewal now adds them.
+
+**Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`, and the three tests after it.
 
 **Cost.** One additive field in the lock. Coordinators before 0.2.1 make no such check, and it ends with the lock's time to live.

@@ -4,8 +4,10 @@
 
 **Cause.** The rollback skipped only a server that was declared dead, which a drained server under a lock never is. And the answer to a booting supervisor came only from the last plan.
 
-**Fix.** At the timeout, the rollback skips such a server if it is silent. A dead server whose last process ran the finalized version is told to keep it, unless the last plan has ordered another.
+**Fix.** At the timeout, the rollback skips such a server if it is silent. The server's record keeps the rollback's version until it registers again.
+
+The first version derived that answer from the finalized version. A second tester, a model, broke it with a later `finalize`. It would also have overridden a version that was selected by hand on any dead server.
 
 **Test.** `UpgradeVersionsTest.rollbackDuringTheWaveOfADeadHostSkipsIt` and `hostThatBootsAfterARollbackAndARollingRestartLeavesTheRejectedVersion`.
 
-**Cost.** Nothing.
+**Cost.** Two additive fields in the server's record.

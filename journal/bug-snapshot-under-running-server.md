@@ -17,6 +17,7 @@ checkpoint, and in the probe of a failed or missing disk. Absent runs are marked
 Comparing the directory's device and inode was rejected, because it misses files that are restored in place. The first version kept the marks for good, so a snapshot
 that was mounted by mistake would have caused loss errors after the right disk's return. A segment that has its length again is now read again.
 A reviewer (a model) showed that this took until the next checkpoint, and under a lock until its release. Short segments are now checked at each tick, every 0.5 s.
+A second reviewer (a model) showed that runs which only a read had found absent stayed lost until a restart, and that a decommission then dropped them. Such a read now marks its segment as short too.
 
 **Tests.** `DiskSnapshotTest`.
 

@@ -80,6 +80,21 @@ class DiskSnapshotTest extends StoreFixture {
   }
 
   @Test
+  void theBlocksReturnIfOnlyAReadHasMetTheSnapshot() throws IOException {
+    writeBeforeAndAfterSnapshot();
+    restart();
+    store.stop(5).join();
+    Path device = unmount(firstDisk);
+    mount(snapshot, firstDisk);
+    assertThat(readAll(LATER_SHUFFLE)).isEmpty();
+
+    copyDirectory(device, firstDisk);
+
+    waitUntil(() -> !returnReports.isEmpty());
+    assertBlocks(readAll(LATER_SHUFFLE), blocks);
+  }
+
+  @Test
   void anIntactDiskReportsNoLoss() {
     checkpointInterval = Duration.ZERO;
     open();

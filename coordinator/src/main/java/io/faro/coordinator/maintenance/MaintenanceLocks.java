@@ -274,7 +274,8 @@ public final class MaintenanceLocks {
   }
 
   private void renewLock(LockRecord lock, List<ServerRecord> servers, long ttlMillis) {
-    if (lock.getReleasing()
+    // The next run takes over a failed run's lock, also if its release was what failed.
+    if ((lock.getReleasing() && !lock.getAbandoned())
         || !listServerIds(lock).equals(servers.stream().map(Membership::getId).toList())) {
       throw Checks.newPreconditionFailure(
           "lock '%s' holds servers %s%s; release it first"
@@ -287,7 +288,7 @@ public final class MaintenanceLocks {
                   lock.getReleasing() ? " and awaits their verification" : ""));
     }
     renewedMillisById.put(lock.getLockId(), clock.getMillis());
-    putLock(lock.toBuilder().setTtlMillis(ttlMillis).build());
+    putLock(lock.toBuilder().setTtlMillis(ttlMillis).clearReleasing().build());
   }
 
   /** A lock's drain orders name incarnations, so they do not reach a server that has restarted. */
@@ -303,11 +304,7 @@ public final class MaintenanceLocks {
           "lock '%s' is renewed, but %s restarted under it and may not be stopped; release it first"
               .formatted(lockId, restartedNames));
     }
-    editLockedServers(
-        lockId,
-        entry ->
-            entry.setIncarnation(
-                getServer(entry.getServerId()).getRegistration().getIncarnation()));
+    editLockedServers(lockId, this::lockCurrentIncarnation);
   }
 
   private void editLockedServers(String lockId, UnaryOperator<LockedServer.Builder> edit) {
@@ -344,8 +341,12 @@ public final class MaintenanceLocks {
   private Optional<String> findDiskLoss(LockRecord lock) {
     for (LockedServer entry : lock.getServersList()) {
       ServerRecord server = getServer(entry.getServerId());
+      // Repair restores all other data of a host that returns with empty disks.
+      boolean erased =
+          server.getReplacementMapVersion() != entry.getReplacementMapVersion()
+              && applications.hasDiskDurability();
       List<String> lostPaths =
-          listDiskPaths(server, DiskReports::hasFailed).stream()
+          listDiskPaths(server, disk -> erased || DiskReports.hasFailed(disk)).stream()
               .filter(entry.getWorkingDisksList()::contains)
               .toList();
       if (!lostPaths.isEmpty() && verifier.verify(server).equals(VerificationResult.PASSED)) {
@@ -492,7 +493,16 @@ public final class MaintenanceLocks {
     return LockedServer.newBuilder()
         .setServerId(Membership.getId(server))
         .setIncarnation(server.getRegistration().getIncarnation())
-        .addAllWorkingDisks(listDiskPaths(server, DiskReports::isInService));
+        .addAllWorkingDisks(listDiskPaths(server, DiskReports::isInService))
+        .setReplacementMapVersion(server.getReplacementMapVersion());
+  }
+
+  /** Keeps the recorded disks. There are none if the leader had not heard the server yet. */
+  private LockedServer.Builder lockCurrentIncarnation(LockedServer.Builder entry) {
+    LockedServer.Builder current = newLockedServer(getServer(entry.getServerId()));
+    return entry.getWorkingDisksCount() == 0
+        ? current
+        : entry.setIncarnation(current.getIncarnation());
   }
 
   private List<String> listDiskPaths(ServerRecord server, Predicate<DiskReport> condition) {

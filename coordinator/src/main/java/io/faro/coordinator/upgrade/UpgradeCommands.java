@@ -6,6 +6,7 @@ import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.Change;
 import io.faro.coordinator.proto.LockRecord;
 import io.faro.coordinator.proto.LockedServer;
+import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
@@ -189,6 +190,7 @@ public final class UpgradeCommands {
             .setWaveSize(previous.getWaveSize())
             .addAllSteps(steps);
     continueWave(status);
+    steps.stream().filter(UpgradeStep::getEarlierOrderPending).forEach(this::recordRollback);
     locks.setTargetVersion(version);
     LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), version);
     writeUpgrade(upgrade.setStatus(status).clearWaveLimit());
@@ -254,14 +256,16 @@ public final class UpgradeCommands {
   /**
    * Returns the version that a process must start with: the target of a step that is restarting, or
    * of any unfinished rollback step, whose process may be unable to start and receive a drain
-   * order. A dead server with the finalized version keeps it, unless this plan has ordered another.
+   * order. Otherwise it is the version of a rollback since which the server has not registered.
    */
   public TargetVersionResponse getTargetVersion(TargetVersionRequest request) {
     UpgradeStatus status = state.getUpgrade().getStatus();
     TargetVersionResponse.Builder response = TargetVersionResponse.newBuilder();
-    if (isSkippedWithFinalizedVersion(request.getName(), status)) {
-      // Its host may still have the order of an upgrade that was rolled back.
-      response.setTargetVersion(status.getFinalizedVersion());
+    for (ServerRecord server : state.getServers()) {
+      if (Membership.getName(server).equals(request.getName())
+          && server.getRolledBackIncarnation() == server.getRegistration().getIncarnation()) {
+        response.setTargetVersion(server.getRollbackVersion());
+      }
     }
     for (UpgradeStep step : status.getStepsList()) {
       if (step.getName().equals(request.getName())
@@ -273,14 +277,17 @@ public final class UpgradeCommands {
     return response.build();
   }
 
-  private boolean isSkippedWithFinalizedVersion(String name, UpgradeStatus status) {
-    return state.getServers().stream()
-            .filter(server -> Membership.getName(server).equals(name) && server.getDead())
-            .anyMatch(
-                server ->
-                    server.getRegistration().getVersion().equals(status.getFinalizedVersion()))
-        && status.getStepsList().stream()
-            .noneMatch(step -> step.getName().equals(name) && step.getDrainedIncarnation() != 0);
+  /** The host may boot with its earlier order after another plan has replaced the rollback. */
+  private void recordRollback(UpgradeStep step) {
+    ServerRecord server = state.findServer(step.getServerId());
+    if (server != null) {
+      writer.write(
+          Change.newBuilder()
+              .setPutServer(
+                  server.toBuilder()
+                      .setRollbackVersion(step.getTargetVersion())
+                      .setRolledBackIncarnation(server.getRegistration().getIncarnation())));
+    }
   }
 
   /** A process that was ordered to change its version, and is not verified, restarts first. */

@@ -8,6 +8,7 @@ import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
 import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.ReleaseLockRequest;
 import io.faro.transport.proto.ReleaseLockResponse;
 import io.faro.transport.proto.RemoveServerRequest;
@@ -66,6 +67,73 @@ class MaintenanceLocksTest {
       cluster.runSeconds(2);
     }
     assertThat(release("s1").getReleased()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void releaseFailsForErasedDisksOnlyIfShufflesMayHaveOneCopy(boolean diskDurability) {
+    cluster.registerApplication(
+        RegisterApplicationRequest.newBuilder()
+            .setRequestId("r")
+            .setDiskDurability(diskDurability));
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.writesCheckpoint = false;
+    server.terminate();
+    server.serverId = 0;
+    server.start();
+    cluster.runSeconds(2);
+    release("s1");
+    cluster.runSeconds(2);
+
+    if (diskDurability) {
+      assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' has lost");
+    } else {
+      assertThat(release("s1").getReleased()).isTrue();
+    }
+  }
+
+  @Test
+  void nextRunTakesOverTheLockOfAFailedReleaseAndStillMissesItsDisk() {
+    AcquireLockRequest.Builder request =
+        AcquireLockRequest.newBuilder().addServers("s1").setDrainRestarted(true);
+    acquire(request.setOwnerId(1));
+    restartWithoutDisk();
+    assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' has lost");
+    abandonLocks(1);
+
+    acquire(request.setOwnerId(2));
+    cluster.runSeconds(2);
+
+    assertThat(acquire(request).getDrained()).isTrue();
+    restartWithoutDisk();
+    assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' has lost");
+  }
+
+  @Test
+  void lockRecordsTheDisksOfAServerThatANewLeaderHearsOnlyLater() {
+    server.silent = true;
+    cluster.failOver();
+    cluster.runSeconds(3);
+    assertThat(acquire("s1").hasLock()).isTrue();
+    server.silent = false;
+    cluster.runSeconds(3);
+    assertThat(acquire("s1").getDrained()).isTrue();
+
+    restartWithoutDisk();
+
+    assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' has lost");
+  }
+
+  /** Also starts the release, so that the probe has passed. */
+  private void restartWithoutDisk() {
+    cluster.runSeconds(2);
+    server.terminate();
+    server.disk = server.disk.toBuilder().setState("missing").build();
+    server.start();
+    cluster.runSeconds(2);
+    release("s1");
+    cluster.runSeconds(2);
   }
 
   @Test

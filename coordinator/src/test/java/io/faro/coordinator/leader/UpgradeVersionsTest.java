@@ -12,6 +12,8 @@ import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
+import io.faro.transport.proto.TargetVersionRequest;
+import io.faro.transport.proto.TargetVersionResponse;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.rpc.RpcException;
@@ -190,6 +192,36 @@ class UpgradeVersionsTest {
 
     assertThat(first.running).isTrue();
     assertVersions("1");
+  }
+
+  @Test
+  void hostThatBootsAfterAFixedVersionIsFinalizedLeavesTheRejectedVersion() {
+    cluster.servers.forEach(server -> server.installedVersions = Set.of("1", "2", "3"));
+    first.restartDelay = Duration.ofSeconds(1_300);
+    start("2", 0);
+    cluster.runSeconds(400);
+    rollBack();
+    cluster.runSeconds(400);
+    start("3", 0);
+    runCommand(UpgradeCommands::finalizeUpgrade);
+    assertThat(first.running).isFalse();
+    cluster.runSeconds(400);
+
+    assertThat(first.running).isTrue();
+    assertThat(first.version).isEqualTo("1");
+  }
+
+  @Test
+  void deadServerThatMissedNoRollbackMayStartAVersionThatWasSelectedByHand() {
+    last.crash();
+    cluster.runSeconds(15);
+    start("2", 0);
+
+    TargetVersionRequest request = TargetVersionRequest.newBuilder().setName(last.name).build();
+    TargetVersionResponse response =
+        cluster.call(leader -> leader.upgradeCommands.getTargetVersion(request));
+
+    assertThat(response.getTargetVersion()).isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.faro.storage.catalog;
 
 import io.faro.storage.catalog.Run.Damage;
 import io.faro.storage.context.StoreContext;
+import io.faro.storage.format.CorruptDataException;
 import java.io.IOException;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,12 @@ public final class CorruptionRecorder {
             context.reportDataLoss(run + " is unreadable: " + failure);
           }
           run.setDamage(damage);
+          // Corrupt data is in a file of full length, whose runs each tick would restore again.
+          if (damage == Damage.LOST
+              && !(failure instanceof CorruptDataException)
+              && run.getSegmentOffset() + run.getRecordBytes() <= segment.getLength()) {
+            segment.setTruncated(true);
+          }
         });
   }
 }
