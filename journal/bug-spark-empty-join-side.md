@@ -9,7 +9,7 @@ An empty exchange that the plan reuses may be recomputed before any stage has pi
 The rule is skipped in two cases, in which such an error can still appear:
 
 - A shuffle below the empty stage has already changed, so the row count may be outdated.
-- The plan has a semi or anti join without a condition over a side that is not broadcast. Spark would also use the fact that this side has rows, which no mark covers.
+- The plan has a semi or anti join without a condition over a side that is not broadcast. Spark would also use the fact that this side has rows, which no mark covers. This case is known only by reading: three queries that were meant to show it also failed with Spark's own rule.
 
 **What failed.** A tester (a model) started two applications from one builder of Spark 3.5. The first one's rule found none of the second one's shuffles, and removed a join without a mark.
 Each rule now acts only in the application that has injected it.

@@ -15,6 +15,11 @@
 
 **Rejected.** Marking the shuffles of every finished job would cover all libraries, but would fail every rerun after a change, against P129.
 
+**Open.** A tester (a model) got wrong answers from two more methods. Both have an expected failure in `PySparkIT`.
+
+- PySpark's `sortByKey` returns an RDD unchanged if its `count` is 0, so rows of a recomputation stay unsorted. That job has the same function as a user's `count`, after which a change must be accepted (P129).
+- Spark 4's `transpose` collects its rows with a plain query in the analyzer. No fix was tried.
+
 **Tests.** `EmbeddedResultIT.failsPivotWhoseColumnsWereCollectedFromOtherRows`, `failsExactSampleWhoseThresholdsWereComputedFromOtherRecords`, and `check_sliding` of `PySparkIT`.
 
 **Cost.** After a change, such jobs fail until the shuffled data is created again.

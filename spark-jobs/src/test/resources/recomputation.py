@@ -1,4 +1,4 @@
-"""The PySpark jobs of PySparkIT. Each argument is the directory of one gate. Without any, it runs the known failure."""
+"""The PySpark jobs of PySparkIT. The arguments are the directories of three gates, or the name of one check."""
 
 import collections
 import dataclasses
@@ -12,6 +12,7 @@ from typing import Callable, Iterable, Iterator, TypeVar
 
 from py4j.protocol import Py4JJavaError
 from pyspark import RDD, SparkContext
+from pyspark.sql import SparkSession
 from pyspark.traceback_utils import SCCallSiteSync
 
 T = TypeVar("T")
@@ -188,6 +189,22 @@ def check_class_of_a_task(context: SparkContext) -> None:
     check_recomputed_rows(context, lambda id: collections.namedtuple("Point", "x y")(id, id), is_changed=False)
 
 
+def check_sort_of_empty_rdd(context: SparkContext) -> None:
+    marker = Path("recomputing").absolute()
+    rows = context.range(20, numSlices=2).filter(lambda id: marker.exists()).map(lambda id: (id, id)).partitionBy(2)
+    descending = rows.sortByKey(False, 2)
+    marker.touch()
+    lose_last_shuffle(context)
+    assert descending.keys().collect() == list(range(19, -1, -1))
+
+
+def check_transpose(context: SparkContext) -> None:
+    rows = SparkSession(context).createDataFrame(create_random_ids(context), "key double, id long")
+    maximum = rows.selectExpr("'maximum'", "max(key)").transpose()
+    context._jsc.sc().env().mapOutputTracker().unregisterAllMapAndMergeOutput(0)
+    assert_fails_as_nondeterministic(rows.crossJoin(maximum).collect)
+
+
 def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> None:
     """Each partition gets a fixed number of rows, which differ only in bytes and floats."""
     ids = (
@@ -207,8 +224,8 @@ def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> No
 
 if __name__ == "__main__":
     with SparkContext() as spark_context:
-        if len(sys.argv) == 1:
-            check_class_of_a_task(spark_context)
+        if len(sys.argv) == 2:
+            globals()[sys.argv[1]](spark_context)
             sys.exit()
         check_deterministic_job(spark_context, sys.argv[1])
         check_nondeterministic_job(spark_context, sys.argv[2])

@@ -108,27 +108,6 @@ class AdaptivePlanIT {
         });
   }
 
-  @Test
-  @ExpectedToFail("no mark covers the fact that the right side of the semi join has rows")
-  void skipsErrorsOfAJoinWithAnEmptySideBelowASemiJoin() {
-    spark.runApplication(
-        (session, context) -> {
-          Dataset<Row> empty =
-              session
-                  .range(0, 100, 1, 2)
-                  .selectExpr("id % 5 AS key", "id")
-                  .where("id < 0")
-                  .repartition(3, functions.col("id"));
-          divideByZero(session)
-              .toDF("key", "quotient")
-              .where("quotient > 0")
-              .join(empty, "key")
-              .createTempView("joined");
-          String text = "SELECT /*+ BROADCAST(a) */ id FROM range(3) a LEFT SEMI JOIN joined";
-          assertThat(session.sql(text).collectAsList()).isEmpty();
-        });
-  }
-
   /** Returns an aggregate that fails after its exchange, in the stage of a sort-merge join. */
   private static Dataset<Row> divideByZero(SparkSession session) {
     session.conf().set("spark.sql.ansi.enabled", "true");

@@ -40,10 +40,24 @@ class PySparkIT {
   @Test
   @ExpectedToFail("cloudpickle gives each definition of a class a random id")
   void acceptsClassesThatATaskDefines(SparkEnvironment environment) throws Exception {
-    runScript(listPythons()[0], environment, 0);
+    runScript(listPythons()[0], environment, 0, "check_class_of_a_task");
   }
 
-  private static void runScript(String python, SparkEnvironment environment, int gateCount)
+  @Test
+  @ExpectedToFail("sortByKey runs a plain count, and returns an empty RDD unchanged")
+  void sortsRddThatWasEmptyBeforeALoss(SparkEnvironment environment) throws Exception {
+    runScript(listPythons()[0], environment, 0, "check_sort_of_empty_rdd");
+  }
+
+  @Test
+  @ExpectedToFail("the analyzer collects the rows with a plain query")
+  void failsTransposeOfLostRows(SparkEnvironment environment) throws Exception {
+    // Only Spark 4 has transpose. On Spark 3.5, the missing method fails the script.
+    runScript(listPythons()[listPythons().length - 1], environment, 0, "check_transpose");
+  }
+
+  private static void runScript(
+      String python, SparkEnvironment environment, int gateCount, String... checkNames)
       throws Exception {
     List<Path> gateDirectories = new ArrayList<>();
     List<String> command =
@@ -51,6 +65,7 @@ class PySparkIT {
             List.of(
                 python,
                 Path.of("src/test/resources/recomputation.py").toAbsolutePath().toString()));
+    command.addAll(List.of(checkNames));
     for (int index = 0; index < gateCount; index++) {
       gateDirectories.add(environment.createDirectory());
       command.add(gateDirectories.get(index).toString());
