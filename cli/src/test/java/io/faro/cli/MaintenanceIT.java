@@ -59,6 +59,37 @@ class MaintenanceIT {
   }
 
   @Test
+  void runFailsForALostDiskAlthoughItsLockHasExpired() throws Exception {
+    cluster.close();
+    cluster =
+        LocalCluster.start(
+            Clusters.createSpec(directory.resolve("disks"))
+                .serverCount(1)
+                .dataDirectoryCount(2)
+                .build());
+    server = cluster.getNode("server-1");
+    Path started = directory.resolve("started");
+    Path finished = directory.resolve("finished");
+    Path script =
+        writeScript("touch " + started, "until test -e " + finished + "; do sleep 0.2; done");
+    CompletableFuture<CommandResult> run =
+        CompletableFuture.supplyAsync(
+            () -> runAdmin(cluster, "maintenance run --ttl 3s --timeout 3m --command " + script));
+    await().until(() -> Files.exists(started));
+
+    server.hold();
+    server.findProcess().ifPresent(Processes::kill);
+    Files.move(server.getDataDirectories().get(1), directory.resolve("unmounted"));
+    await().until(() -> cluster.getAdminClient().getStatus().getLocksCount() == 0);
+    server.release();
+    await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE && server.isReady());
+    cluster.awaitServing();
+    Files.createFile(finished);
+
+    run.join().assertFailure(1, "'server-1' has lost");
+  }
+
+  @Test
   void repeatedRunDrainsAndAwaitsTheCurrentProcess() throws Exception {
     runAdmin(cluster, "maintenance run server-1 --command " + writeScript(STOP_SERVERS, "exit 9"))
         .assertFailure(1, "code 9");

@@ -2,7 +2,9 @@ package io.faro.transport;
 
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.ServerLoad;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The meaning of {@link DiskReport#getState}. */
 public final class DiskReports {
@@ -25,6 +27,11 @@ public final class DiskReports {
 
   public static boolean isFull(DiskReport disk) {
     return disk.getState().equals("full");
+  }
+
+  /** Returns the paths of the disks of {@code load} that meet {@code condition}. */
+  public static List<String> listPaths(ServerLoad load, Predicate<DiskReport> condition) {
+    return load.getDisksList().stream().filter(condition).map(DiskReport::getPath).toList();
   }
 
   /** Returns whether a server has a full disk and no healthy one. */

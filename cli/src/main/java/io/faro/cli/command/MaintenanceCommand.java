@@ -4,6 +4,7 @@ import static io.faro.cli.command.CommandFailure.EXIT_FAILED;
 
 import io.faro.core.placement.Waves;
 import io.faro.transport.AdminMethods;
+import io.faro.transport.DiskReports;
 import io.faro.transport.Display;
 import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
@@ -146,6 +147,22 @@ final class MaintenanceCommand {
           ReleaseLockResponse::getWaitingReason,
           timeout,
           output);
+    }
+
+    /** The coordinators check this only while the lock lasts, and not at all before 0.2.1. */
+    void checkDisks(List<ServerStatus> drained) {
+      ClusterStatus cluster = connection.getClient().getStatus();
+      for (ServerStatus earlier : drained) {
+        ServerStatus server = Connection.getCurrentStatus(earlier, cluster);
+        List<String> lostPaths =
+            new ArrayList<>(DiskReports.listPaths(server.getLoad(), DiskReports::hasFailed));
+        lostPaths.retainAll(DiskReports.listPaths(earlier.getLoad(), DiskReports::isInService));
+        if (!lostPaths.isEmpty()) {
+          throw new CommandFailure(
+              EXIT_FAILED,
+              "server '%s' has lost %s in its restart".formatted(server.getName(), lostPaths));
+        }
+      }
     }
 
     /** Lets the next command take over the locks of {@code ownerId}, after {@code failure}. */
@@ -346,6 +363,7 @@ final class MaintenanceCommand {
               .setLockId(lock.getLockId())
               .addAllServers(wave)
               .setOwnerId(response.getOwnerId()));
+      locks.checkDisks(drained);
     } catch (IOException | RuntimeException e) {
       locks.abandonLocks(ownerId, e);
       throw e;

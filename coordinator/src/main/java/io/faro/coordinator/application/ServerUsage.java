@@ -45,6 +45,9 @@ final class ServerUsage {
   /** This leader has had a shuffle's size, which servers of 0.2.0 and earlier omit. */
   private boolean sizesReported;
 
+  /** The last report had bytes without a shuffle's size. An empty server has none. */
+  private boolean sizesOmitted;
+
   private boolean replaced;
 
   /** The server is not replaced, and its last report is outdated. */
@@ -112,11 +115,12 @@ final class ServerUsage {
       Inventory inventory,
       LongFunction<@Nullable ApplicationActivity> findRunning) {
     Continuity continuity =
-        !sizesReported
+        incarnation == 0 || (sizesOmitted && !sizesReported)
             ? Continuity.FIRST
             : reportingIncarnation == incarnation ? Continuity.SAME_PROCESS : Continuity.RESTARTED;
     returned = (absent || replaced) && !reportSkipped;
     reportSkipped = false;
+    sizesOmitted = false;
     withdrawShares();
     Map<Long, Share> previousById = new LinkedHashMap<>();
     shares.forEach(share -> previousById.put(share.application.getId(), share));
@@ -161,6 +165,7 @@ final class ServerUsage {
     previousById.values().forEach(application.shuffleAccounts::recordLoss);
     sizesReported |= listedBytes > 0;
     if (listedBytes != usage.getStoredBytes()) {
+      sizesOmitted = true;
       application.recordUnmarkedCopies();
     }
     long returnedBytes =

@@ -506,10 +506,8 @@ public final class MaintenanceLocks {
   }
 
   private List<String> listDiskPaths(ServerRecord server, Predicate<DiskReport> condition) {
-    return membership.getActivity(server).getHeartbeat().getLoad().getDisksList().stream()
-        .filter(condition)
-        .map(DiskReport::getPath)
-        .toList();
+    return DiskReports.listPaths(
+        membership.getActivity(server).getHeartbeat().getLoad(), condition);
   }
 
   private static List<Integer> listServerIds(LockRecord lock) {

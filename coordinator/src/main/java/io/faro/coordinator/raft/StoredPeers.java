@@ -3,6 +3,7 @@ package io.faro.coordinator.raft;
 import io.faro.core.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,7 +41,7 @@ public final class StoredPeers {
         }
       }
       return addresses;
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException | UncheckedIOException | DirectoryIteratorException e) {
       LOG.warn("Cannot read the group in {}: {}", dataDirectory, e.toString());
       return List.of();
     }

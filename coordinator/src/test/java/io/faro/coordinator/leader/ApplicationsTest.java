@@ -207,6 +207,22 @@ class ApplicationsTest {
   }
 
   @Test
+  void copiesOfAServerThatWasEmptyMakeNoSurplusCountAfterItsRestart() {
+    FakeServer target = cluster.servers.get(1);
+    reportUsage(server, newWrites(450));
+    server.silent = true;
+    cluster.runSeconds(15);
+
+    target.crash();
+    reportUsage(target, newUsage(newShuffle(0, 0, 0, 450)));
+    target.start();
+    server.silent = false;
+    cluster.runSeconds(10);
+
+    assertLease(450, 1_000);
+  }
+
+  @Test
   void deletionsEndWithTheirApplication() {
     deleteShuffles(applicationId, 100);
     assertThat(readState().getDeletionCount()).isEqualTo(100);
