@@ -15,10 +15,12 @@
 
 **Rejected.** Marking the shuffles of every finished job would cover all libraries, but would fail every rerun after a change, against P129.
 
-**Open.** A tester (a model) got wrong answers from two more methods. Both have an expected failure in `PySparkIT`.
+A tester (a model) then got wrong answers from two more methods:
 
-- PySpark's `sortByKey` returns an RDD unchanged if its `count` is 0, so rows of a recomputation stay unsorted. That job has the same function as a user's `count`, after which a change must be accepted (P129).
-- Spark 4's `transpose` collects its rows with a plain query in the analyzer. No fix was tried.
+- Spark 4's `transpose` collects its rows in the analyzer. Its top-k sort was marked, but over one row the optimizer removes that sort. A `collect` of a physical plan that belongs to no query now counts as embedded (`PySparkIT.failsTransposeOfLostRows`).
+  By reading, a `spark.sql.execution.topKSortFallbackThreshold` below the row limit of `transpose`, 500 by default, would still escape.
+- **Open:** PySpark's `sortByKey` returns an RDD unchanged if its `count` is 0, so rows of a recomputation stay unsorted. That job has the same function as a user's `count`, after which a change must be accepted (P129).
+  `sortsRddThatWasEmptyBeforeALoss` is expected to fail.
 
 **Tests.** `EmbeddedResultIT.failsPivotWhoseColumnsWereCollectedFromOtherRows`, `failsExactSampleWhoseThresholdsWereComputedFromOtherRecords`, and `check_sliding` of `PySparkIT`.
 

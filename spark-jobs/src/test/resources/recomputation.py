@@ -199,7 +199,13 @@ def check_sort_of_empty_rdd(context: SparkContext) -> None:
 
 
 def check_transpose(context: SparkContext) -> None:
-    rows = SparkSession(context).createDataFrame(create_random_ids(context), "key double, id long")
+    if context.version.startswith("3."):
+        print("only Spark 4 has transpose")
+        return
+    ids = create_random_ids(context)
+    # This gives the shuffle the id 0.
+    ids.count()
+    rows = SparkSession(context).createDataFrame(ids, "key double, id long")
     maximum = rows.selectExpr("'maximum'", "max(key)").transpose()
     context._jsc.sc().env().mapOutputTracker().unregisterAllMapAndMergeOutput(0)
     assert_fails_as_nondeterministic(rows.crossJoin(maximum).collect)

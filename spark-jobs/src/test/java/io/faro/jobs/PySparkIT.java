@@ -49,11 +49,10 @@ class PySparkIT {
     runScript(listPythons()[0], environment, 0, "check_sort_of_empty_rdd");
   }
 
-  @Test
-  @ExpectedToFail("the analyzer collects the rows with a plain query")
-  void failsTransposeOfLostRows(SparkEnvironment environment) throws Exception {
-    // Only Spark 4 has transpose. On Spark 3.5, the missing method fails the script.
-    runScript(listPythons()[listPythons().length - 1], environment, 0, "check_transpose");
+  @ParameterizedTest
+  @MethodSource("listPythons")
+  void failsTransposeOfLostRows(String python, SparkEnvironment environment) throws Exception {
+    runScript(python, environment, 0, "check_transpose");
   }
 
   private static void runScript(

@@ -30,6 +30,7 @@ final class EmbeddedContent {
   private static final Pattern PYTHON_METHOD = Pattern.compile("RDD\\.(zipWithIndex|histogram)");
 
   private static final String SLIDING_CLASS = "org.apache.spark.mllib.rdd.SlidingRDD";
+  private static final String PLAN_CLASS = "org.apache.spark.sql.execution.SparkPlan";
 
   private EmbeddedContent() {}
 
@@ -42,7 +43,8 @@ final class EmbeddedContent {
             || (OPERATOR_SCOPE.matcher(scope).find() && !returnsTopKSort(rdd, scope, properties));
     boolean isEmbedded =
         METHOD_SCOPE.matcher(scope).find()
-            || collectsSlidingHeads(rdd)
+            || runsFunctionOf(rdd, SLIDING_CLASS)
+            || collectsPlanWithoutQuery(rdd, scope, properties)
             || findQuery(properties).map(query -> query.collectsPivotValues()).orElse(false)
             || (rdd instanceof PythonRDD python
                 && PythonFunctions.mayContainName(python, PYTHON_METHOD))
@@ -82,8 +84,17 @@ final class EmbeddedContent {
         && findQuery(properties).map(query -> query.returnsTopKSort()).orElse(false);
   }
 
-  /** The job has the scope of a plain {@code collect}, so this looks at the wrapped function. */
-  private static boolean collectsSlidingHeads(RDD<?> rdd) {
+  /** An action has a query. The analyzer, which embeds the rows of {@code transpose}, has none. */
+  private static boolean collectsPlanWithoutQuery(RDD<?> rdd, String scope, Properties properties) {
+    return scope.contains("\"name\":\"collect\"")
+        && runsFunctionOf(rdd, PLAN_CLASS)
+        && findQuery(properties).isEmpty();
+  }
+
+  /**
+   * Identifies a job that has the scope of a plain {@code collect} by the class of its function.
+   */
+  private static boolean runsFunctionOf(RDD<?> rdd, String className) {
     if (rdd.getClass() != MapPartitionsRDD.class) {
       return false;
     }
@@ -93,7 +104,7 @@ final class EmbeddedContent {
         .map(field -> SparkVersions.getField(wrapper, field.getName(), Object.class))
         .anyMatch(
             function ->
-                function != null && function.getClass().getName().startsWith(SLIDING_CLASS));
+                function != null && function.getClass().getName().startsWith(className + "$"));
   }
 
   /** Without Spark SQL, no job has this property, and {@link SqlQuery} is never loaded. */
