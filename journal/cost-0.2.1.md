@@ -35,6 +35,23 @@ In `RollingRestartDelayTest`, where work takes almost no time, the longest of 94
 So we found no timer that a planned restart starts, and changed nothing. Short of CPU, 0.2.0 shows delays of the same size. The run with 2.3 s has no trace: a host that stalls a server for 1.5 s would explain it, but that is not shown.
 Neither is the cause of the longer duration. In the last run, one group was on 4 servers.
 
+The same with later fixes, on a quieter host:
+
+| | `5005d26` | `e393d0d` |
+|---|---|---|
+| Added delay, p99, s | 0.16, 0.18, 0.20 | 0.26, 0.26, 0.26 |
+| Added delay, maximum, s | 0.33, 0.40, 0.57 | 0.64, 0.64, 0.55 |
+| Noise, p99, s | 0.065, 0.040, 0.054 | 0.053, 0.042, 0.040 |
+| Duration, s | 37, 36, 36 | 35, 39, 36 |
+| Longest redirect, s | 0.18, 0.057, 0.069 | 0.11, 0.085, 0.060 |
+| CPU time of the whole run, s | 1,205, 1,256, 1,251 | 1,377, 1,503, 1,325 |
+| Time that the CPUs waited for the host, s | 5, 5, 12 | 22, 23, 17 |
+
+The median p99 is 50% higher and the median CPU time 10% higher. The 2.3 s did not recur.
+
+`bin/faro-bench upgrade --read-delay 120s --seed 1` ran once at `a90c214`, on 8 cores of a machine whose other cores were busy. It added 0.40 s at p99 and 6.3 s at most,
+with a noise of 0.19 s, and took 398 s. At `5005d26` it had added 0.43 to 0.48 s.
+
 `bin/faro-bench throughput --shape SHAPE`:
 
 | Shape | Field | `5005d26` | `a73963f` |
@@ -60,5 +77,7 @@ The median `large` job takes 9% longer, at the same CPU time. The other shapes s
 | `a73963f` | The load reached its limit of open files, and could not start its own upgrade command. The script now sets the limit after that. |
 | `a73963f` | Other work shared the 12 cores. The check before the upgrade starts 100 JVMs at once, the coordinators of 0.2.0 lost their leader repeatedly, and the command timed out after 120 s. |
 | `bb207d6` | Both passes finished, in 217 and 159 s. Of 2,070 jobs none failed or was wrong, and no server was declared dead. The longest read wait was 8.6 s and the longest redirect 6.5 s. |
+| `a90c214` | On 32 idle cores, both passes took 112 s together. Of 740 jobs none failed or was wrong, and no server was declared dead. The longest read wait was 4.6 s and the longest redirect 5.4 s. |
 
-That redirect made the script exit with 1. No write can be redirected while every server is paused for 4 s, so the script no longer judges time limits. The run does not show whether the 6.5 s fell in a pause.
+The 6.5 s made the script exit with 1. No write can be redirected while every server is paused for 4 s, so for a while the script judged no time limit. It now allows 5 s plus the pause.
+A reviewer, a model, noted that this also excuses a slow redirect outside the pause, so a second run with `PAUSE_SECONDS=0` belongs to the check. These runs do not show whether their longest redirect fell in a pause.

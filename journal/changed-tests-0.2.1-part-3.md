@@ -1,0 +1,17 @@
+# Tests that changed in 0.2.1, after `3e94727`
+
+This continues [the second part](changed-tests-0.2.1-part-2.md). Each verdict is from a tester, a model, that did not write the change, and comes from reading unless the row says otherwise.
+Tests that were only added or refactored are omitted.
+
+| Test | Verdict | Reason |
+|---|---|---|
+| `ApplicationsTest`, quota | stricter for 0.2.1, **weaker for mixed fleets** | The expected figures are unchanged, but three tests now use the reports of 0.2.1. With those of 0.2.0, one would give 0 instead of 900 bytes, which the manual lists as inexact. |
+| `BufferHandoffTest.reusesTheInheritedPagesForNewBlocks` | **slightly weaker** | It failed 12 of 150 runs on busy cores, and now flushes as it writes. It no longer covers a flush backlog. It still failed for both of the tester's page leaks. |
+| `SlowFleetTest`, expected failure | stricter check, easier load | It must now pass in `RackLossWithLatencyTest`, with the same fault and limit. Its pushes of 2 KiB could not carry the load without any fault, so it has the default size. |
+| `CreditTest`, `RequestTest` | same assertions, narrower setup | The detection of stalled disks is off. |
+| `HiddenLastCopyTest` | asserts more | It no longer covers a server whose disks have all failed. |
+| `EarlierLeaderTest.diskCopyFromALockOfALaterLeaderIsNotCurrent` | weaker assertion, now enforced | It asserts exactly what an earlier leader compares. |
+| `DiskSnapshotTest.theBlocksReturnWithTheCurrentDisk` | stricter about a stopped store | It no longer covers the return at a checkpoint. |
+| `ReadProgressTest` | as strict | It reads another block. |
+| `AdaptivePlanIT.keepsJoinWithAnEmptySide` | **weaker** | It runs with the rule excluded. By default, that rerun [now fails with an error](bug-spark-empty-join-side.md), as the price of skipping the other side. |
+| `.ci/check-large-upgrade` | stricter, but not as strict as the promise alone | It needs [a second run without the pause](cost-0.2.1.md#100-servers). |
