@@ -8,7 +8,8 @@
 
 A second tester, a model, found three gaps. Erasing all disks passed; it now fails if an application has `disk` durability, because repair restores everything else. The failed run could not be repeated; the next run now takes its lock over.
 And a lock from a leader that had not heard the server recorded no disk; a renewal now adds them.
-The same tester then passed the check with an executable that outlasts the lock, and under a leader of 0.2.0. `run` therefore compares the disks itself too (`MaintenanceIT.runFailsForALostDiskAlthoughItsLockHasExpired`).
+That takeover drained a serving process without admission, so a third tester, a model, got two domains down together. So did the takeover after a failed executable. Both now wait like a new lock (`nextRunDrainsARestartedServerOnlyWhileNoOtherDomainIsDown`).
+The second tester also passed the check with an executable that outlasts the lock, and under a leader of 0.2.0. `run` therefore compares the disks itself too (`MaintenanceIT.runFailsForALostDiskAlthoughItsLockHasExpired`).
 
 **Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`, and the three tests after it.
 

@@ -7,6 +7,7 @@
 **Fix.** At the timeout, the rollback skips such a server if it is silent. The server's record keeps the rollback's version until it registers again.
 
 The first version derived that answer from the finalized version. A second tester, a model, broke it with a later `finalize`. It would also have overridden a version that was selected by hand on any dead server.
+The second version recorded only the servers that the last plan had ordered, and a third tester, a model, put a rolling restart before the rollback. Every dead server now gets the record.
 
 **Test.** `UpgradeVersionsTest.rollbackDuringTheWaveOfADeadHostSkipsIt` and `hostThatBootsAfterARollbackAndARollingRestartLeavesTheRejectedVersion`.
 

@@ -25,10 +25,15 @@ final class LockAdmission {
 
   /** Returns why {@code servers}, all of one domain, must wait; empty if they are admitted. */
   Optional<String> findBlockingReason(List<ServerRecord> servers) {
-    int domain = servers.get(0).getMember().getDomain();
-    List<ServerRecord> otherDomainServers = listOtherDomainServers(domain);
-    return findConflictingLock(servers, domain)
-        .or(() -> findUnavailableServer(otherDomainServers))
+    return findConflictingLock(servers, servers.get(0).getMember().getDomain())
+        .or(() -> findFleetObstacle(servers));
+  }
+
+  /** As {@link #findBlockingReason}, for {@code servers} that already have their lock. */
+  Optional<String> findFleetObstacle(List<ServerRecord> servers) {
+    List<ServerRecord> otherDomainServers =
+        listOtherDomainServers(servers.get(0).getMember().getDomain());
+    return findUnavailableServer(otherDomainServers)
         .or(() -> findCopyOrCapacityObstacle(servers, otherDomainServers));
   }
 

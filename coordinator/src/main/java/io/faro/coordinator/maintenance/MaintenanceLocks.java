@@ -105,6 +105,10 @@ public final class MaintenanceLocks {
                   .formatted(lockId, lockId))
           .build();
     } else {
+      Optional<String> takeoverObstacle = findTakeoverObstacle(existing, servers);
+      if (takeoverObstacle.isPresent()) {
+        return AcquireLockResponse.newBuilder().setWaitingReason(takeoverObstacle.get()).build();
+      }
       renewLock(existing, servers, requested.getTtlMillis());
       lockCurrentIncarnations(lockId, servers, request.getDrainRestarted());
       putLock(
@@ -271,6 +275,16 @@ public final class MaintenanceLocks {
         .setRemainingMillis(getRemainingMillis(lock))
         .setReleasing(lock.getReleasing())
         .build();
+  }
+
+  /** A server that has returned to service under a failed run's lock needs a new admission. */
+  private Optional<String> findTakeoverObstacle(LockRecord lock, List<ServerRecord> servers) {
+    boolean returned =
+        lock.getReleasing()
+            || servers.stream().anyMatch(server -> membership.findDrainTarget(server) == null);
+    return lock.getAbandoned() && returned
+        ? admission.findFleetObstacle(servers).or(applications::findEndangeredRead)
+        : Optional.empty();
   }
 
   private void renewLock(LockRecord lock, List<ServerRecord> servers, long ttlMillis) {

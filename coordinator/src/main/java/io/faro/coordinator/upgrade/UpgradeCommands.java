@@ -190,7 +190,7 @@ public final class UpgradeCommands {
             .setWaveSize(previous.getWaveSize())
             .addAllSteps(steps);
     continueWave(status);
-    steps.stream().filter(UpgradeStep::getEarlierOrderPending).forEach(this::recordRollback);
+    steps.forEach(this::recordRollback);
     locks.setTargetVersion(version);
     LOG.info("Upgrade {} rolls back to {}", status.getUpgradeId(), version);
     writeUpgrade(upgrade.setStatus(status).clearWaveLimit());
@@ -277,10 +277,10 @@ public final class UpgradeCommands {
     return response.build();
   }
 
-  /** The host may boot with its earlier order after another plan has replaced the rollback. */
+  /** The host may boot with an order of any earlier plan, also after a later one has started. */
   private void recordRollback(UpgradeStep step) {
     ServerRecord server = state.findServer(step.getServerId());
-    if (server != null) {
+    if (server != null && (step.getEarlierOrderPending() || server.getDead())) {
       writer.write(
           Change.newBuilder()
               .setPutServer(

@@ -111,6 +111,30 @@ class MaintenanceLocksTest {
   }
 
   @Test
+  void nextRunDrainsARestartedServerOnlyWhileNoOtherDomainIsDown() {
+    AcquireLockRequest.Builder request =
+        AcquireLockRequest.newBuilder().addServers("s1").setDrainRestarted(true);
+    acquire(request.setOwnerId(1));
+    cluster.runSeconds(2);
+    server.terminate();
+    server.start();
+    abandonLocks(1);
+    FakeServer other = cluster.servers.get(1);
+    other.terminate();
+    cluster.runSeconds(2);
+
+    assertThat(acquire(request.setOwnerId(2)).getWaitingReason()).contains("'s2' of domain 1");
+    cluster.runSeconds(2);
+    assertThat(server.drained).isFalse();
+
+    other.start();
+    cluster.runSeconds(2);
+    acquire(request);
+    cluster.runSeconds(2);
+    assertThat(acquire(request).getDrained()).isTrue();
+  }
+
+  @Test
   void lockRecordsTheDisksOfAServerThatANewLeaderHearsOnlyLater() {
     server.silent = true;
     cluster.failOver();

@@ -212,6 +212,21 @@ class UpgradeVersionsTest {
   }
 
   @Test
+  void rollbackReachesAHostThatDiedInTheWaveOfAnEarlierPlan() {
+    first.restartDelay = Duration.ofSeconds(900);
+    start("2", 0);
+    cluster.runSeconds(400);
+    resume();
+    start("", 0);
+    rollBack();
+    assertThat(first.running).isFalse();
+    cluster.runSeconds(400);
+
+    assertThat(first.running).isTrue();
+    assertVersions("1");
+  }
+
+  @Test
   void deadServerThatMissedNoRollbackMayStartAVersionThatWasSelectedByHand() {
     last.crash();
     cluster.runSeconds(15);
