@@ -68,6 +68,8 @@ with a noise of 0.19 s, and took 398 s. At `5005d26` it had added 0.43 to 0.48 s
 
 The median `large` job takes 9% longer, at the same CPU time. The other shapes show no cost.
 
+At `e393d0d` that did not recur. `large` took 1.43, 1.38 and 1.49 s against 1.54, 1.45 and 1.43 s, at 3.9 server CPU-s/GB against 3.8 to 4.1, and 0.71 to 0.75 GB/s with the flush against 0.71 to 0.76.
+
 ## 100 servers
 
 `.ci/check-large-upgrade`, from `5005d26`, on 12 cores of a machine whose other cores were busy. The load has 50 applications and 1,250 file descriptors.
