@@ -10,7 +10,9 @@ A second tester, a model, found three gaps. Erasing all disks passed; it now fai
 And a lock from a leader that had not heard the server recorded no disk; a renewal now adds them.
 That takeover drained a serving process without admission, so a third tester, a model, got two domains down together. So did the takeover after a failed executable. Both now wait like a new lock (`nextRunDrainsARestartedServerOnlyWhileNoOtherDomainIsDown`).
 The second tester also passed the check with an executable that outlasts the lock, and under a leader of 0.2.0. `run` therefore compares the disks itself too (`MaintenanceIT.runFailsForALostDiskAlthoughItsLockHasExpired`).
+The third tester showed that this comparison missed erased disks, which are healthy. The status now has each server's last replacement (`runFailsForErasedOnlyCopiesAlthoughItsLockHasExpired`).
+A leader of 0.2.0 shows only that a start was not clean, so there `run` also stops after a harmless kill while an application has `disk` durability.
 
 **Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`, and the three tests after it.
 
-**Cost.** One additive field in the lock. A separate `release` has no earlier state of its own, so it checks no disk after the lock's time to live, or under coordinators before 0.2.1.
+**Cost.** Additive fields in the lock and the status. A separate `release` has no earlier state of its own, so it checks no disk after the lock's time to live, or under coordinators before 0.2.1.

@@ -18,11 +18,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Maintenance commands report success only for what has happened to the named server. */
 class MaintenanceIT {
@@ -68,25 +73,37 @@ class MaintenanceIT {
                 .dataDirectoryCount(2)
                 .build());
     server = cluster.getNode("server-1");
-    Path started = directory.resolve("started");
-    Path finished = directory.resolve("finished");
-    Path script =
-        writeScript("touch " + started, "until test -e " + finished + "; do sleep 0.2; done");
-    CompletableFuture<CommandResult> run =
-        CompletableFuture.supplyAsync(
-            () -> runAdmin(cluster, "maintenance run --ttl 3s --timeout 3m --command " + script));
-    await().until(() -> Files.exists(started));
 
-    server.hold();
-    server.findProcess().ifPresent(Processes::kill);
-    Files.move(server.getDataDirectories().get(1), directory.resolve("unmounted"));
-    await().until(() -> cluster.getAdminClient().getStatus().getLocksCount() == 0);
-    server.release();
-    await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE && server.isReady());
-    cluster.awaitServing();
-    Files.createFile(finished);
+    runPastLockExpiry(
+            () -> Files.move(server.getDataDirectories().get(1), directory.resolve("unmounted")))
+        .assertFailure(1, "'server-1' has lost");
+  }
 
-    run.join().assertFailure(1, "'server-1' has lost");
+  @ParameterizedTest
+  @CsvSource({"disk, true, 1", "disk, false, 0", "replicated, true, 0"})
+  void runFailsForErasedOnlyCopiesAlthoughItsLockHasExpired(
+      String durability, boolean erased, int exitCode) throws Exception {
+    Map<String, String> properties = new HashMap<>(cluster.getClientProperties());
+    properties.put("durability", durability);
+    try (TestApplication application = new TestApplication(properties, "job")) {
+      application.writeShuffle();
+      Path disk = server.getDataDirectories().get(0);
+
+      CommandResult result =
+          runPastLockExpiry(
+              () -> {
+                if (erased) {
+                  Files.move(disk, directory.resolve("erased"));
+                }
+                return Files.createDirectories(disk);
+              });
+
+      if (exitCode == 0) {
+        result.assertSuccess();
+      } else {
+        result.assertFailure(exitCode, "'server-1' has returned with empty disks");
+      }
+    }
   }
 
   @Test
@@ -196,6 +213,27 @@ class MaintenanceIT {
             () ->
                 cluster.getAdminClient().getStatus().getLocks(0).getRestartedServerIdsCount() == 1);
     runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 1m").assertSuccess();
+  }
+
+  /** Kills the server, calls {@code maintenance}, and starts the server after its lock's expiry. */
+  private CommandResult runPastLockExpiry(Callable<?> maintenance) throws Exception {
+    Path started = directory.resolve("started");
+    Path finished = directory.resolve("finished");
+    Path script =
+        writeScript("touch " + started, "until test -e " + finished + "; do sleep 0.2; done");
+    CompletableFuture<CommandResult> run =
+        startAdmin(cluster, "maintenance run server-1 --ttl 3s --timeout 3m --command " + script);
+    await().until(() -> Files.exists(started));
+
+    server.hold();
+    server.findProcess().ifPresent(Processes::kill);
+    maintenance.call();
+    await().until(() -> cluster.getAdminClient().getStatus().getLocksCount() == 0);
+    server.release();
+    await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE && server.isReady());
+    cluster.awaitServing();
+    Files.createFile(finished);
+    return run.join();
   }
 
   private MemberStatus getStatus() {

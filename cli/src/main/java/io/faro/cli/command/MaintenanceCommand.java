@@ -9,7 +9,10 @@ import io.faro.transport.Display;
 import io.faro.transport.proto.AbandonLocksRequest;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.AcquireLockResponse;
+import io.faro.transport.proto.ApplicationList;
+import io.faro.transport.proto.ApplicationStatus;
 import io.faro.transport.proto.ClusterStatus;
+import io.faro.transport.proto.ListApplicationsRequest;
 import io.faro.transport.proto.MaintenanceLockStatus;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ReleaseLockRequest;
@@ -162,7 +165,32 @@ final class MaintenanceCommand {
               EXIT_FAILED,
               "server '%s' has lost %s in its restart".formatted(server.getName(), lostPaths));
         }
+        // Coordinators before 0.2.1 show only that a start has not recovered the planned stop.
+        boolean reported = earlier.hasReplacementMapVersion() && server.hasReplacementMapVersion();
+        boolean erased =
+            reported
+                ? server.getReplacementMapVersion() != earlier.getReplacementMapVersion()
+                : server.getRepairEpoch() != earlier.getRepairEpoch();
+        if (erased && mayHaveDiskDurability()) {
+          throw new CommandFailure(
+              EXIT_FAILED,
+              "server '%s' %s, and a running application may have had its only copy there"
+                  .formatted(
+                      server.getName(),
+                      reported
+                          ? "has returned with empty disks"
+                          : "has not recovered its planned stop, so its disks may be erased"));
+        }
       }
+    }
+
+    /** Repair restores all other data of a host that returns with empty disks. */
+    private boolean mayHaveDiskDurability() {
+      ApplicationList list =
+          connection.call(
+              AdminMethods.LIST_APPLICATIONS, ListApplicationsRequest.getDefaultInstance());
+      return list.getTotalCount() > list.getApplicationsCount()
+          || list.getApplicationsList().stream().anyMatch(ApplicationStatus::getDiskDurability);
     }
 
     /** Lets the next command take over the locks of {@code ownerId}, after {@code failure}. */

@@ -89,6 +89,7 @@ public final class ServerAdministration {
         .setVersion(registration.getVersion())
         .setIncarnation(registration.getIncarnation())
         .setRepairEpoch(member.getRepairEpoch())
+        .setReplacementMapVersion(server.getReplacementMapVersion())
         .setLive(membership.isLive(server))
         .setPhaseValue(heartbeat.getPhaseValue())
         .setLoad(heartbeat.getLoad())
