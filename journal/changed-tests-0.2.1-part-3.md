@@ -14,4 +14,5 @@ Tests that were only added or refactored are omitted.
 | `DiskSnapshotTest.theBlocksReturnWithTheCurrentDisk` | stricter about a stopped store | It no longer covers the return at a checkpoint. |
 | `ReadProgressTest` | as strict | It reads another block. |
 | `AdaptivePlanIT.keepsJoinWithAnEmptySide` | **weaker** | It runs with the rule excluded. By default, that rerun [now fails with an error](bug-spark-empty-join-side.md), as the price of skipping the other side. |
+| Four tests of `f609a80` | **weaker** | They expected a new query on a changed, embedded shuffle to succeed, and now require the error. The mechanism that accepted such queries gave wrong answers. |
 | `.ci/check-large-upgrade` | stricter, but not as strict as the promise alone | It needs [a second run without the pause](cost-0.2.1.md#100-servers). |

@@ -80,6 +80,8 @@ At `e393d0d` that did not recur. `large` took 1.43, 1.38 and 1.49 s against 1.54
 | `a73963f` | Other work shared the 12 cores. The check before the upgrade starts 100 JVMs at once, the coordinators of 0.2.0 lost their leader repeatedly, and the command timed out after 120 s. |
 | `bb207d6` | Both passes finished, in 217 and 159 s. Of 2,070 jobs none failed or was wrong, and no server was declared dead. The longest read wait was 8.6 s and the longest redirect 6.5 s. |
 | `a90c214` | On 32 idle cores, both passes took 112 s together. Of 740 jobs none failed or was wrong, and no server was declared dead. The longest read wait was 4.6 s and the longest redirect 5.4 s. |
+| `1848d11` | **Both runs failed** on 12 cores, with redirects of 9.7 s (limit 9) and, without the pause, 6.1 s (limit 5). No job failed. In one run, jobs varied by 9.6 s before the upgrade began. |
+| `1848d11` | Both runs passed on 32 idle cores, where that variation was 0.4 and 0.6 s. Of 694 and 639 jobs none failed or was wrong. The longest redirect was 5.0 s with the pause and 0.35 s without it, and the longest read wait 4.7 and 0.73 s. |
 
 The 6.5 s made the script exit with 1. No write can be redirected while every server is paused for 4 s, so for a while the script judged no time limit. It now allows 5 s plus the pause.
 A reviewer, a model, noted that this also excuses a slow redirect outside the pause, so a second run with `PAUSE_SECONDS=0` belongs to the check. These runs do not show whether their longest redirect fell in a pause.
