@@ -36,6 +36,8 @@ The other modified test files only gained tests or helpers. No existing file of 
 
 ## Promises that are narrower in the documents than at `5005d26`
 
+This was the state at that check. [A later one](weaker-guarantees-0.2.1.md) has the final table.
+
 | Promise | Change | Does the journal show that the old one was impossible? |
 |---|---|---|
 | B9, P26 | Without a leader, a real loss gives `DataUnavailableException`. | [Yes](loss-error-limits.md#no-leader) |

@@ -44,6 +44,8 @@ The other modified test files only gained tests.
 
 ## Promises that are narrower in the documents
 
+This was the state at that check. [A later one](weaker-guarantees-0.2.1.md) has the final table.
+
 | Promise | Change | Judgement |
 |---|---|---|
 | B9, P26 | Without a leader, a real loss gives `DataUnavailableException` after 120 s. | Only a complete view proves a loss. |

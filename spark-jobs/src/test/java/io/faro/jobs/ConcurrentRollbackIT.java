@@ -19,6 +19,7 @@ import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /** A second job runs while the maps of the first are blocked in the middle of a rollback. */
@@ -104,6 +105,27 @@ class ConcurrentRollbackIT {
           mapGate.open();
           assertAllIds(firstJob.get());
           assertAllIds(secondJob.get());
+        });
+  }
+
+  @Test
+  @ExpectedToFail("a known issue; see journal/bug-spark-dropped-cache-fails-job.md")
+  void rerunsMapsOfAnotherJobWhoseCacheIsDropped() throws Exception {
+    Gate lossGate = this.lossGate;
+    Gate mapGate = this.mapGate;
+    eraseServersDuring(
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          JavaRDD<Integer> cachedIds = ids.map(id -> id).cache();
+          JavaRDD<Integer> delayedIds =
+              cachedIds.mapPartitions(input -> readAndWait(List.of(input), true, mapGate));
+          JavaFutureAction<List<Integer>> firstJob = shuffle(delayedIds, 4).keys().collectAsync();
+          mapGate.awaitArrivals(4, firstJob);
+          lossGate.pass();
+          assertAllIds(ids.collect());
+          assertAllIds(cachedIds.collect());
+          mapGate.open();
+          assertAllIds(firstJob.get());
         });
   }
 
