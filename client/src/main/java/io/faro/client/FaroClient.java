@@ -160,7 +160,7 @@ public final class FaroClient implements AutoCloseable {
    * maps at once. It transfers only indexes, and so does not find corrupt blocks.
    *
    * @param timeout how long to wait for unavailable servers. The search always waits for the
-   *     answers of the available ones.
+   *     answers of the available ones, and for one request for the current cluster map.
    */
   public CompletableFuture<long[]> findMissingAttempts(
       ShuffleHandle handle, ReadRequest request, Duration timeout) {

@@ -97,17 +97,19 @@ final class CoordinatorMapSource {
       confirmer = newCoordinatorClient();
     }
     long requestNanos = context.getNanos();
-    // Each silent coordinator delays the call.
-    Duration timeout =
-        REQUEST_TIMEOUT.plus(RpcConnection.SILENCE_TIMEOUT.multipliedBy(addresses.size() - 1));
     context.runOnCompletion(
-        requestMap(confirmer, knownVersion, timeout),
+        requestMap(confirmer, knownVersion, getFetchTimeout()),
         (clusterMap, failure) -> {
           if (failure == null) {
             onMap.accept(clusterMap, requestNanos);
           }
           onDone.run();
         });
+  }
+
+  /** Returns the timeout of {@link #fetchMap}, which each silent coordinator delays. */
+  Duration getFetchTimeout() {
+    return REQUEST_TIMEOUT.plus(RpcConnection.SILENCE_TIMEOUT.multipliedBy(addresses.size() - 1));
   }
 
   /** Closes the connection, and restarts the intervals. Call it when a server answers. */

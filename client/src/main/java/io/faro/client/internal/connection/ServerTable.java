@@ -183,6 +183,11 @@ public final class ServerTable {
         });
   }
 
+  /** Returns how long {@link #fetchCurrentMap} waits for coordinators that do not answer. */
+  public Duration getMapFetchTimeout() {
+    return coordinatorMapSource == null ? Duration.ZERO : coordinatorMapSource.getFetchTimeout();
+  }
+
   /**
    * Asks the coordinators for the map, at a limited rate, if the connected servers have given only
    * stale ones to an operation that has been refreshing it since {@code waitStartNanos}.

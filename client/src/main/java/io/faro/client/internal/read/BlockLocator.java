@@ -105,6 +105,7 @@ final class BlockLocator implements LocateCall.Listener {
 
   private boolean endingPass;
   private boolean awaitsMapConfirmation;
+  private boolean prefetchingFinalMap;
   private boolean hasRefreshedFinalMap;
   private boolean delayed;
   private boolean closed;
@@ -150,6 +151,20 @@ final class BlockLocator implements LocateCall.Listener {
   /** Stops waiting for the hinted candidates before asking the others. */
   void searchAllServers() {
     searchesAllServers = true;
+  }
+
+  /**
+   * Requests the current map ahead of {@link #stopWaiting}. If the request is still pending then,
+   * it is the search's last one, so that the two timeouts do not add up.
+   */
+  void prefetchFinalMap() {
+    prefetchingFinalMap = true;
+    servers.fetchCurrentMap(
+        () -> {
+          prefetchingFinalMap = false;
+          hasRefreshedFinalMap = !history.allowsRetries();
+          advanceSearch();
+        });
   }
 
   /** Ends the retries of unavailable servers. The available ones are still asked. */
@@ -357,7 +372,7 @@ final class BlockLocator implements LocateCall.Listener {
     if (history.allowsRetries()) {
       return !repeatIfDue(hasCorruptBlock);
     }
-    if (history.getPendingCalls().isEmpty() && !round.probing) {
+    if (history.getPendingCalls().isEmpty() && !round.probing && !prefetchingFinalMap) {
       endSearchWithoutRetries();
     }
     return true;

@@ -24,6 +24,7 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   private final BlockLocator locator;
   private final CompletableFuture<long[]> result = new CompletableFuture<>();
   private EventLoop.@Nullable Timer timer;
+  private EventLoop.@Nullable Timer prefetchTimer;
 
   /** Creates a search that waits at most {@code timeout} for unavailable servers. */
   public MissingAttemptSearch(
@@ -69,7 +70,12 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   @Override
   public void onDelayed() {
     if (timer == null && !result.isDone()) {
-      timer = servers.getContext().loop().schedule(timeout, locator::stopWaiting);
+      EventLoop loop = servers.getContext().loop();
+      timer = loop.schedule(timeout, locator::stopWaiting);
+      Duration prefetchDelay = timeout.minus(servers.getMapFetchTimeout());
+      if (!prefetchDelay.isNegative()) {
+        prefetchTimer = loop.schedule(prefetchDelay, locator::prefetchFinalMap);
+      }
     }
   }
 
@@ -104,6 +110,9 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
     locator.close();
     if (timer != null) {
       timer.cancel();
+    }
+    if (prefetchTimer != null) {
+      prefetchTimer.cancel();
     }
   }
 }
