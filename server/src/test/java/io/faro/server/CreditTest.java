@@ -24,9 +24,9 @@ import org.junit.jupiter.api.Test;
 class CreditTest extends ClusterFixture {
   @Test
   void admitsRedirectedPushesAndCreditsWhileOthersWait() {
-    cluster.disableStallDetection();
     cluster.startServers(1);
     TestClient client = cluster.connect(1);
+    cluster.getPlatform(1).pauseStorageTicks();
     cluster.getFiles(1).blockSegmentWrites();
     assertFailsWith(
         ErrorCode.ERROR_CODE_NO_CREDIT,
@@ -38,6 +38,7 @@ class CreditTest extends ClusterFixture {
     CompletableFuture<CreditResponse> ordinaryCredit =
         client.connection().call(Methods.ACQUIRE_CREDIT, request.build(), TestClient.TIMEOUT);
     waitUntil(() -> cluster.getStatus(1).waitingCreditCount() == 1);
+    cluster.assertPendingDuringSlowWrite(1, ordinaryCredit);
 
     PushRequest.Builder push = client.newPush(REPLICATED_GROUP).setRedirected(true);
     assertThat(client.push(push, client.newBlock(200)).getCongested()).isFalse();

@@ -40,7 +40,6 @@ class RequestTest extends ClusterFixture {
 
   @BeforeEach
   void startServer() {
-    cluster.disableStallDetection();
     cluster.startServers(1);
     client = cluster.connect(1);
   }
@@ -102,6 +101,7 @@ class RequestTest extends ClusterFixture {
 
   @Test
   void grantsCreditOnceTheFlushFreesSpaceAndAdmitsOtherApplicationsMeanwhile() {
+    cluster.getPlatform(1).pauseStorageTicks();
     cluster.getFiles(1).blockSegmentWrites();
     long attemptId = 0;
     while (!client.push(REPLICATED_GROUP, attemptId++).getCongested()) {
@@ -113,10 +113,12 @@ class RequestTest extends ClusterFixture {
     CompletableFuture<CreditResponse> credit =
         client.connection().call(Methods.ACQUIRE_CREDIT, newCreditRequest(), TestClient.TIMEOUT);
     waitUntil(() -> cluster.getStatus(1).waitingCreditCount() == 1);
+    cluster.assertPendingDuringSlowWrite(1, credit);
 
     cluster.connect(1, Principal.ofApplication(8)).push(REPLICATED_GROUP, 1);
     assertThat(credit).isNotDone();
     cluster.getFiles(1).unblockSegmentWrites();
+    cluster.getPlatform(1).resumeStorageTicks();
 
     long creditId = credit.join().getCreditId();
     assertThat(creditId).isPositive();

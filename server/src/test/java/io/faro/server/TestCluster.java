@@ -48,7 +48,10 @@ final class TestCluster implements AutoCloseable {
   static final GroupPlacement DISK_GROUP =
       new GroupPlacement(0, 0, 4, 0, 0, List.of(1, 2, 3), Durability.DISK);
 
-  private record Node(ShuffleServer server, Platform platform, ControlledFiles files) {}
+  /** The longest disk operation that is no stall: one maintenance tick less than 2 s. */
+  private static final Duration SLOW_WRITE_DURATION = Duration.ofMillis(1500);
+
+  private record Node(ShuffleServer server, ControlledPlatform platform, ControlledFiles files) {}
 
   final Platform platform = new SystemPlatform();
   final NettyNetwork network = new NettyNetwork(2, Tls.DISABLED);
@@ -58,7 +61,6 @@ final class TestCluster implements AutoCloseable {
   private final Path rootDirectory;
   private final Map<Integer, Node> nodes = new HashMap<>();
   private OptionalLong metadataBytes = OptionalLong.empty();
-  private boolean detectsStalls = true;
 
   TestCluster(Path rootDirectory) throws IOException {
     this.rootDirectory = rootDirectory;
@@ -104,7 +106,7 @@ final class TestCluster implements AutoCloseable {
             new Address("127.0.0.1", 0),
             List.of(coordinator.getAddress()),
             newStorageSettings(directory));
-    Platform nodePlatform = new SystemPlatform();
+    ControlledPlatform nodePlatform = new ControlledPlatform();
     directory.toFile().mkdirs();
     ControlledFiles files = new ControlledFiles();
     ShuffleServer server =
@@ -119,11 +121,6 @@ final class TestCluster implements AutoCloseable {
     metadataBytes = OptionalLong.of(byteCount);
   }
 
-  /** Makes the servers that start from now on take a blocked disk for a slow one. */
-  void disableStallDetection() {
-    detectsStalls = false;
-  }
-
   private StorageSettings newStorageSettings(Path directory) {
     StorageSettings defaults = StorageSettings.of(List.of(directory), BUFFER_BYTES);
     return new StorageSettings(
@@ -136,7 +133,7 @@ final class TestCluster implements AutoCloseable {
         defaults.maxDirtyAge(),
         defaults.maxFlushDuration(),
         defaults.checkpointInterval(),
-        detectsStalls ? defaults.diskTimeout() : Duration.ofHours(1),
+        defaults.diskTimeout(),
         defaults.maintenanceInterval(),
         metadataBytes.orElse(defaults.metadataBytes()));
   }
@@ -171,6 +168,19 @@ final class TestCluster implements AutoCloseable {
 
   ControlledFiles getFiles(int serverId) {
     return nodes.get(serverId).files;
+  }
+
+  ControlledPlatform getPlatform(int serverId) {
+    return nodes.get(serverId).platform;
+  }
+
+  /**
+   * Ages the blocked write of a server whose storage ticks are paused to just below a stall, and
+   * checks that {@code credit} outlasts the server's next checks of its waiting requests.
+   */
+  void assertPendingDuringSlowWrite(int serverId, CompletableFuture<?> credit) {
+    getPlatform(serverId).advanceStorageTime(SLOW_WRITE_DURATION);
+    Awaitility.await().during(Duration.ofMillis(500)).until(() -> !credit.isDone());
   }
 
   Path getDirectory(int serverId) {
