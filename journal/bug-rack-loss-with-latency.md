@@ -11,8 +11,8 @@
 **Fix.** A server in the rack of a timeout must answer before it gets a copy. After a silence of 0.75 s, a slice connects to its primaries and at most one spare, whatever the other servers do.
 A disk acknowledgement ends the wait for the primaries. A confirmation sends its own ping, at most four times a second for each connection. The rule by which two acknowledgements count is unchanged.
 
-**A wrong test.** The expected failure in `SlowFleetTest` inherited pushes of 2 KiB, whose send limit is one block in a round trip. Its load exceeded that without any fault, and a client of 0.2.0 fell behind in such a run too.
-It moved to `RackLossWithLatencyTest` with the default sizes, and the same load, fault and limit. There it fails without the fix, as do the three tests of the causes.
+**Tests.** `RackLossWithLatencyTest` has the load, fault and limit of the earlier expected failure, with the default push size. It fails without the fix, as do the three tests of the causes.
+The original, with pushes of 2 KiB, is [still expected to fail](#the-send-limit), for another reason.
 
 **Result.** The longest attempt in six rounds of the tester's case, on a busy machine, beside clients of 0.2.0 that took 3.0 to 3.8 s:
 
@@ -26,3 +26,18 @@ It moved to `RackLossWithLatencyTest` with the default sizes, and the same load,
 to a saved block was 5.0 s at a round trip of 800 ms (before: 9.1 s; 0.2.0: 4.2 s), and 5.7 s at 1 s (10.0 s; 5.2 s). The test at 1.2 s is expected to fail.
 
 **Cost.** While answers are late, up to two more connections for each group.
+
+## The send limit
+
+While every round trip exceeds 250 ms, the send limit falls to its minimum: one block with pushes of 2 KiB, and 32 KiB with any value of `write.buffer-size`. A larger load builds a backlog, with or without a fault.
+The longest of 100 attempts in simulated time, one every 300 ms, at a round trip of 800 ms:
+
+| Pushes | No fault, one slow rack | No fault, both racks slow | The fast rack is lost |
+|---|---|---|---|
+| 2 KiB | 8.5 s (0.2.0: 8.8 s) | 212 s (210 s) | 179 s (179 s) |
+| Default | 3.2 s (3.2 s) | 4.0 s (3.2 s) | 4.4 s (4.3 s) |
+
+So the original test misses its 5 s without its fault, and cannot judge a redirect. `RackLossWithSmallPushesTest` keeps it unchanged as an expected failure, beside one attempt every 4 s, which passes with 3.9 s.
+
+Users can meet the same limit. With the default size, 300 kB/s and no fault, attempts took up to 1.0 s at a round trip of 200 ms to all servers, but 61 s at 300 ms (0.2.0: 60 s).
+Losing the fast rack under that load gave 2.8 s at 300 ms, and 4.5 s at 550 ms. A fix would have to tell a link's own latency from its queue, which is a new congestion control. **We did not try that.**

@@ -1,0 +1,26 @@
+package io.faro.client;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** With pushes of 2 KiB, the smallest send limit carries one attempt in four round trips. */
+class RackLossWithSmallPushesTest extends RackLossTestBase {
+  @BeforeEach
+  void startSlowRacks() {
+    startRacks(800, List.of(1, 2, 3));
+  }
+
+  @Test
+  void savesALoadBelowTheSmallestSendLimitInTime() {
+    assertSteadyLoadIsSavedInTime(Duration.ofSeconds(4));
+  }
+
+  @Test
+  @ExpectedToFail("see journal/bug-rack-loss-with-latency.md")
+  void savesALoadAboveTheSmallestSendLimitInTime() {
+    assertSteadyLoadIsSavedInTime(Duration.ofMillis(300));
+  }
+}
