@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.ShuffleKey;
 import io.faro.storage.DiskStatus.State;
+import io.faro.storage.FaultyFileAccess.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -62,19 +63,40 @@ class DiskSnapshotTest extends StoreFixture {
 
   @Test
   void theBlocksReturnWithTheCurrentDisk() throws IOException {
-    writeBeforeAndAfterSnapshot();
-    // The restart empties the cache.
-    restart();
-    store.stop(5).join();
-    Path device = unmount(firstDisk);
-    mount(snapshot, firstDisk);
-    store.resume().join();
-    assertThat(readAll(LATER_SHUFFLE)).isEmpty();
-    store.stop(6).join();
+    Path device = stopWithDetectedSnapshot();
 
     copyDirectory(device, firstDisk);
 
     // The store is stopped, and writes no checkpoint.
+    waitUntil(() -> !returnReports.isEmpty());
+    assertBlocks(readAll(LATER_SHUFFLE), blocks);
+  }
+
+  @Test
+  void theBlocksReturnAtACheckpoint() throws IOException {
+    // No tick checks the segments.
+    maintenanceInterval = Duration.ofHours(1);
+    Path device = stopWithDetectedSnapshot();
+    copyDirectory(device, firstDisk);
+
+    store.resume().join();
+
+    assertThat(returnReports).isNotEmpty();
+    assertBlocks(readAll(LATER_SHUFFLE), blocks);
+  }
+
+  @Test
+  void aTransientReadErrorOfReturnedBlocksStartsARepairAtItsEnd() throws IOException {
+    copyDirectory(stopWithDetectedSnapshot(), firstDisk);
+    waitUntil(() -> !returnReports.isEmpty());
+    assertThat(countSafeCopies(LATER_SHUFFLE)).isZero();
+    returnReports.clear();
+
+    files.setFault(firstDisk, Fault.SEGMENT_READS_FAIL);
+    assertThat(readAll(LATER_SHUFFLE)).isEmpty();
+    files.clearFaults();
+
+    waitUntil(() -> getState(firstDisk) == State.HEALTHY);
     waitUntil(() -> !returnReports.isEmpty());
     assertBlocks(readAll(LATER_SHUFFLE), blocks);
   }
@@ -119,6 +141,20 @@ class DiskSnapshotTest extends StoreFixture {
     snapshot = root.resolve("snapshot");
     copyDirectory(firstDisk, snapshot);
     commit(LATER_SHUFFLE);
+  }
+
+  /** Returns the current disk, which a snapshot has replaced. */
+  private Path stopWithDetectedSnapshot() throws IOException {
+    writeBeforeAndAfterSnapshot();
+    // The restart empties the cache.
+    restart();
+    store.stop(5).join();
+    Path device = unmount(firstDisk);
+    mount(snapshot, firstDisk);
+    store.resume().join();
+    assertThat(readAll(LATER_SHUFFLE)).isEmpty();
+    store.stop(6).join();
+    return device;
   }
 
   private void commit(ShuffleKey shuffle) {

@@ -21,6 +21,8 @@ public final class Run {
   /** What reads have shown about a run's record. It is forgotten when the run is written again. */
   public enum Damage {
     NONE,
+    /** It was lost, and no read has failed since its segment has its length again. */
+    UNVERIFIED,
     /** A read failed with an I/O error, which may be transient. */
     READ_ERROR,
     /** Its index directory is corrupt, or its segment is deleted or truncated. */

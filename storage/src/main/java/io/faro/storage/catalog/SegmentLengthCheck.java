@@ -90,7 +90,7 @@ public final class SegmentLengthCheck {
     segment.setTruncated(false);
     for (Run run : segment.getRuns()) {
       if (run.getDamage() == Damage.LOST) {
-        run.setDamage(Damage.READ_ERROR);
+        run.setDamage(Damage.UNVERIFIED);
       }
     }
     context.reportBlocksReturned(segment.getFile() + " has its full length again");
