@@ -68,8 +68,11 @@ final class RepairQueue {
   /** As {@link Entry#mayHaveLastCopy}, for the blocks that no stored group includes. */
   private boolean mayHaveUnlistedLastCopy;
 
-  /** A dead server may have taken a misplaced copy, and its crash does not change the map. */
-  private boolean hasDeadPeer;
+  /**
+   * Whether the last update saw a loss on another server, or one is dead. A dead server may have
+   * taken a misplaced copy, and its crash does not change the map.
+   */
+  private boolean mayHaveLostMisplacedCopy;
 
   /**
    * Creates a queue.
@@ -90,9 +93,10 @@ final class RepairQueue {
     MapChange change = accountedMap == null ? null : new MapChange(accountedMap, map);
     boolean lossElsewhere = change == null || change.hasLossElsewhere(serverId);
     mayHaveUnlistedLastCopy |= hasUnlistedBlocks && lossElsewhere;
-    hasDeadPeer =
-        map.getMembers().stream()
-            .anyMatch(member -> member.serverId() != serverId && RepairPolicy.isDead(member));
+    mayHaveLostMisplacedCopy =
+        lossElsewhere
+            || map.getMembers().stream()
+                .anyMatch(member -> member.serverId() != serverId && RepairPolicy.isDead(member));
     List<StoredGroup> affectedGroups = new ArrayList<>();
     Map<Key, Entry> previousEntries = entries;
     entries = new LinkedHashMap<>();
@@ -129,7 +133,7 @@ final class RepairQueue {
       entry.pending |= uncopied;
       entry.mayHaveUnwatchedCopy |= uncopied || effect == Effect.MISPLACEMENT;
       entry.mayHaveLastCopy |=
-          effect == Effect.LOSS || (entry.mayHaveUnwatchedCopy && (lossElsewhere || hasDeadPeer));
+          effect == Effect.LOSS || (entry.mayHaveUnwatchedCopy && mayHaveLostMisplacedCopy);
       hiddenBytes += computeHiddenBytes(entry);
       pendingBytes += entry.pending ? group.storedBytes() : 0;
       backlogBytes += entry.backlogged ? group.storedBytes() : 0;
@@ -172,14 +176,19 @@ final class RepairQueue {
     return hasUnlistedBlocks;
   }
 
-  /** Marks a group in which an append before the last update may lack a watched second copy. */
-  void markMisplaced(Key key) {
+  /**
+   * Marks a group in which an append before the last update may lack a watched second copy.
+   *
+   * @param mayBeOnFormerMember whether a removed or replaced process, whose crash changes no map,
+   *     may have that copy
+   */
+  void markMisplaced(Key key, boolean mayBeOnFormerMember) {
     Entry entry = entries.get(key);
     if (entry != null) {
       entry.misplacedVersion = entry.group.version();
       markPending(entry);
       entry.mayHaveUnwatchedCopy = true;
-      entry.mayHaveLastCopy |= hasDeadPeer;
+      entry.mayHaveLastCopy |= mayHaveLostMisplacedCopy || mayBeOnFormerMember;
     }
   }
 

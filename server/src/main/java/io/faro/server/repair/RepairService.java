@@ -19,9 +19,9 @@ import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -87,10 +87,10 @@ public final class RepairService implements AutoCloseable {
   private final AtomicLong unscannedBytes = new AtomicLong();
 
   /**
-   * The groups that got a slice whose other copy may be misplaced, after the last scan. Its own
-   * lock.
+   * The groups that got a slice whose other copy may be misplaced, after the last scan, and whether
+   * it may be on a former member. Its own lock.
    */
-  private final Set<RepairQueue.Key> misplacedGroups = new LinkedHashSet<>();
+  private final Map<RepairQueue.Key, Boolean> misplacedGroups = new LinkedHashMap<>();
 
   /** They become backlog after the next scan, unless a deletion of their group failed them. */
   private final List<Pass> failedPasses = new ArrayList<>();
@@ -212,7 +212,10 @@ public final class RepairService implements AutoCloseable {
     boolean misplaced = mayBeMisplaced(applicationId, slice.placement(), header, map);
     if (misplaced) {
       synchronized (misplacedGroups) {
-        misplacedGroups.add(new RepairQueue.Key(applicationId, slice.placement()));
+        misplacedGroups.merge(
+            new RepairQueue.Key(applicationId, slice.placement()),
+            mayBeOnFormerMember(applicationId, header, map),
+            Boolean::logicalOr);
       }
     }
     boolean needsCheck = singleCopy || misplaced || leaving;
@@ -254,12 +257,36 @@ public final class RepairService implements AutoCloseable {
     if (header.getFailureHash() != 0) {
       return header.getFailureHash() != map.getFailureHash();
     }
+    if (header.getTopologyHash() == 0 && hasRemovedPrimary(placement, map)) {
+      return true;
+    }
     // A client before 0.2.1 also keeps its connection to a process that has been replaced.
     Predicate<Member> mayHaveFailed =
         member -> RepairPolicy.isDead(member) || wasReplacedDuring(applicationId, member, map);
     return map.getMembers().stream().anyMatch(mayHaveFailed)
         && RepairPolicy.listWatched(CandidateOrder.compute(applicationId, placement, map)).stream()
             .anyMatch(mayHaveFailed);
+  }
+
+  private static boolean hasRemovedPrimary(GroupPlacement placement, ClusterMap map) {
+    return map.getFormerMembers().stream()
+        .map(former -> former.member().serverId())
+        .anyMatch(
+            serverId ->
+                placement.pinnedServerIds().contains(serverId) && map.findMember(serverId) == null);
+  }
+
+  /**
+   * Returns whether the sender's map may list a removed or replaced process. Only a removal changes
+   * the topology hash.
+   */
+  private static boolean mayBeOnFormerMember(long applicationId, PushSlice header, ClusterMap map) {
+    return map.getFormerMembers().stream()
+        .anyMatch(
+            former ->
+                applicationId < former.nextApplicationId()
+                    && (header.getTopologyHash() != map.getTopologyHash()
+                        || map.findMember(former.member().serverId()) != null));
   }
 
   private static boolean wasReplacedDuring(long applicationId, Member member, ClusterMap map) {
@@ -296,7 +323,7 @@ public final class RepairService implements AutoCloseable {
     updateSuspension();
     // The reverse of an append's order, so that the scan covers all bytes that it subtracts.
     long scannedBytes = unscannedBytes.get();
-    List<RepairQueue.Key> misplacedKeys = takeMisplacedGroups();
+    Map<RepairQueue.Key, Boolean> misplacedKeys = takeMisplacedGroups();
     queue.setHasUnlistedBlocks(store.mayHaveUnlistedBlocks());
     // The remaining copy is safe from a second crash as soon as it is on disk.
     List<StoredGroup> groups =
@@ -347,9 +374,9 @@ public final class RepairService implements AutoCloseable {
     }
   }
 
-  private List<RepairQueue.Key> takeMisplacedGroups() {
+  private Map<RepairQueue.Key, Boolean> takeMisplacedGroups() {
     synchronized (misplacedGroups) {
-      List<RepairQueue.Key> keys = List.copyOf(misplacedGroups);
+      Map<RepairQueue.Key, Boolean> keys = new LinkedHashMap<>(misplacedGroups);
       misplacedGroups.clear();
       return keys;
     }

@@ -38,12 +38,23 @@ class RepairQueueTest {
   @Test
   void misplacedAppendCountsAsHiddenOnlyAfterALossOnAnotherServer() {
     queue.update(List.of(GROUP), newMap(1), 1, false);
-    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()));
+    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()), false);
     queue.finishPass(queue.startPass(), /* listingComplete= */ false);
     assertThat(queue.getHiddenBytes()).isZero();
 
     int unwatchedId = ORDER.get(RepairPolicy.WATCHED_COUNT).serverId();
     queue.update(List.of(GROUP), newMap(1, unwatchedId), 1, false);
+    assertThat(queue.getHiddenBytes()).isEqualTo(GROUP.storedBytes());
+  }
+
+  @Test
+  void misplacedAppendCountsAsHiddenIfTheSameScanSeesALossOnAnotherServer() {
+    int unwatchedId = ORDER.get(RepairPolicy.WATCHED_COUNT).serverId();
+    queue.update(List.of(GROUP), newMap(unwatchedId), 1, false);
+
+    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()), false);
+    queue.finishPass(queue.startPass(), /* listingComplete= */ false);
+
     assertThat(queue.getHiddenBytes()).isEqualTo(GROUP.storedBytes());
   }
 
@@ -55,7 +66,7 @@ class RepairQueueTest {
     queue.update(List.of(), map, 1, false);
     queue.update(List.of(GROUP), map, 1, false);
 
-    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()));
+    queue.markMisplaced(new RepairQueue.Key(GROUP.applicationId(), GROUP.placement()), false);
     queue.finishPass(queue.startPass(), /* listingComplete= */ false);
 
     assertThat(queue.getHiddenBytes()).isEqualTo(GROUP.storedBytes());
@@ -79,10 +90,10 @@ class RepairQueueTest {
   void misplacedAppendDuringAPassNeedsAnotherPass() {
     RepairQueue.Key key = new RepairQueue.Key(GROUP.applicationId(), GROUP.placement());
     queue.update(List.of(GROUP), MAP, 1, false);
-    queue.markMisplaced(key);
+    queue.markMisplaced(key, false);
     Pass firstPass = queue.startPass();
     queue.update(List.of(newGroup(2)), MAP, 1, false);
-    queue.markMisplaced(key);
+    queue.markMisplaced(key, false);
     queue.finishPass(firstPass, /* listingComplete= */ true);
     assertThat(queue.getPendingBytes()).isPositive();
 

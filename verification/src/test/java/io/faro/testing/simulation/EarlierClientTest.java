@@ -9,6 +9,7 @@ import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
+import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -91,10 +93,7 @@ class EarlierClientTest extends SimulationTestBase {
   void seesNoLossWhileARemovedServerIsCutOffFromAllNodes() {
     registerShuffle(Durability.DISK);
     pushBlock(server, true);
-    var unused = cluster.cutOff(server, "coordinator", "server");
-    cluster.waitUntilDead(server);
-    cluster.removeServer(server);
-    runSeconds(10);
+    endMembershipOfIsolatedServer(false);
 
     assertThat(isLossProven()).isFalse();
   }
@@ -123,6 +122,59 @@ class EarlierClientTest extends SimulationTestBase {
     assertThat(locateAtMembers(false))
         .filteredOn(EarlierClientTest::hasBlock)
         .hasSizeGreaterThan(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void statusCountsAFailedDiskWhoseOtherCopyWasOnAFormerMember(boolean replaced) {
+    registerShuffle(Durability.REPLICATED);
+    SimulatedServer survivor = cluster.getServers().get(1);
+    endMembershipOfIsolatedServer(replaced);
+    Runnable reconnect = cluster.cutOff(survivor, "server");
+    // These blocks exceed the buffer, so the first ones are not cached.
+    for (int attemptId = 0; attemptId < 200; attemptId++) {
+      pushBlock(server, newPush(false), attemptId, 8 << 10);
+      pushBlock(survivor, newPush(false), attemptId, 8 << 10);
+      runSeconds(1);
+    }
+
+    server.destroy();
+    survivor
+        .getDirectories()
+        .forEach(directory -> survivor.getDisks().setCondition(directory, Condition.ALL_FAILS));
+    reconnect.run();
+    runSeconds(60);
+
+    assertThat(cluster.getStatus(survivor).getRepairCheckPending()).isFalse();
+    assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isPositive();
+  }
+
+  @Test
+  void blockWithoutATopologyHashIsRepairedIfItsOtherCopyWasOnARemovedServer() {
+    registerShuffle(Durability.REPLICATED);
+    SimulatedServer survivor = cluster.getServers().get(1);
+    endMembershipOfIsolatedServer(false);
+    PushRequest.Builder request = newPush(false);
+    request.setSlices(0, request.getSlices(0).toBuilder().clearTopologyHash());
+    pushBlock(server, request, 0, PAYLOAD_BYTES);
+    pushBlock(survivor, request, 0, PAYLOAD_BYTES);
+
+    server.destroy();
+    runSeconds(30);
+
+    assertThat(locateAtMembers(false)).filteredOn(EarlierClientTest::hasBlock).hasSize(2);
+  }
+
+  /** The server does not learn of it, and keeps taking writes. */
+  private void endMembershipOfIsolatedServer(boolean replaced) {
+    var unused = cluster.cutOff(server, "coordinator", "server");
+    cluster.waitUntilDead(server);
+    if (replaced) {
+      cluster.addSuccessor(server);
+    } else {
+      cluster.removeServer(server);
+    }
+    runSeconds(10);
   }
 
   /** The server returns after its removal, with a disk that hides its block. */
@@ -179,20 +231,28 @@ class EarlierClientTest extends SimulationTestBase {
         .toList();
   }
 
+  private PushRequest.Builder newPush(boolean sync) {
+    return PushRequest.newBuilder()
+        .setApplicationId(handle.getKey().applicationId())
+        .setSync(sync)
+        .addSlices(
+            PushSlice.newBuilder()
+                .setPlacement(ProtoConversions.toProto(handle.getPlacement(0)))
+                .setTopologyHash(sync ? 0 : handle.decodeClusterMap().getTopologyHash()));
+  }
+
   private void pushBlock(SimulatedServer target, boolean sync) {
-    ByteBuffer bytes = ByteBuffer.allocate(BlockFormat.HEADER_BYTES + PAYLOAD_BYTES);
-    BlockFormat.writeHeader(bytes, 0, 0, 0, 0, PAYLOAD_BYTES, true);
+    pushBlock(target, newPush(sync), 0, PAYLOAD_BYTES);
+  }
+
+  private void pushBlock(
+      SimulatedServer target, PushRequest.Builder push, long attemptId, int payloadBytes) {
+    ByteBuffer bytes = ByteBuffer.allocate(BlockFormat.HEADER_BYTES + payloadBytes);
+    BlockFormat.writeHeader(bytes, 0, attemptId, 0, 0, payloadBytes, true);
     new BlockFormat.Checksummer(handle.getKey(), bytes).seal(0);
     ByteBuf block = Unpooled.wrappedBuffer(bytes.array());
     PushRequest request =
-        PushRequest.newBuilder()
-            .setApplicationId(handle.getKey().applicationId())
-            .setSync(sync)
-            .addSlices(
-                PushSlice.newBuilder()
-                    .setPlacement(ProtoConversions.toProto(handle.getPlacement(0)))
-                    .setByteCount(block.readableBytes())
-                    .setTopologyHash(sync ? 0 : handle.decodeClusterMap().getTopologyHash()))
+        push.setSlices(0, push.getSlices(0).toBuilder().setByteCount(block.readableBytes()))
             .build();
     RpcConnection connection = connect(target);
     cluster
