@@ -18,6 +18,10 @@ What remains are old addresses of peers, if the host also restarts during a coor
 **`ReadProgressTest` failed once on a busy machine.** In 1 of 69 repetitions its range read finished before the first progress frame. The read named one of the last blocks written, and about a fifth of the runs still had one of those in the cache, which is the probable cause.
 It now names a block from the middle. The assertions are unchanged.
 
-**Lost data, read during consecutive waves (open).** In seed 15000271 at `3ac2a86`, every disk was erased, and an upgrade with restarts of 90 s followed. Reads that spanned two waves, between which all servers ran for 0.1 s,
-ended after 120 s with `DataUnavailableException`, where the checker requires the loss error. The error named the partitions, and the data was really gone. The guarantees allow this error while any member is down,
-so the checker is stricter than they are. It is unchanged, and a rare seed can fail in this way. No fix was tried.
+**Neither of the first two loses data.** A write whose forward is silent is unacknowledged until two servers have it. A server that an outdated file isolates acknowledges as a member does, and if it was removed,
+the other holder [checks the group](bug-copy-on-former-member.md).
+
+**The simulation's `hung-disks` fault was never detected.** It held back the tasks of the disk threads before they started, and a server times only operations in progress. The file operations now block,
+with the same durations, so about one such fault in eight passes the timeout of 20 s. `HungDiskTest` checks that this starts a repair.
+
+Seed 15000271 has [its own entry](bug-loss-during-waves.md).

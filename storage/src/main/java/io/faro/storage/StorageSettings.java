@@ -51,51 +51,27 @@ public record StorageSettings(
     }
   }
 
-  /** Gives the metadata half of the heap that the two caches leave, and at least an eighth. */
-  public StorageSettings(
-      List<Path> directories,
-      long bufferBytes,
-      int pageBytes,
-      int runBytes,
-      long segmentBytes,
-      long indexCacheBytes,
-      Duration maxDirtyAge,
-      Duration maxFlushDuration,
-      Duration checkpointInterval,
-      Duration diskTimeout,
-      Duration maintenanceInterval) {
-    this(
-        directories,
-        bufferBytes,
-        pageBytes,
-        runBytes,
-        segmentBytes,
-        indexCacheBytes,
-        maxDirtyAge,
-        maxFlushDuration,
-        checkpointInterval,
-        diskTimeout,
-        maintenanceInterval,
-        Math.max(MAX_HEAP_BYTES / 8, MAX_HEAP_BYTES / 2 - indexCacheBytes));
-  }
-
   /** Returns the production settings for a buffer of {@code bufferBytes}. */
   public static StorageSettings of(List<Path> directories, long bufferBytes) {
     // A run's memory is freed at once, so writers at a full buffer wait for a whole run's flush.
     long minRunBytes = clamp(bufferBytes / 16, 64 << 10, 1 << 20);
     int runBytes = (int) clamp(bufferBytes / 64, minRunBytes, MAX_RUN_BYTES);
+    long indexCacheBytes = clamp(bufferBytes / 16, 1 << 20, 256 << 20);
+    // The metadata gets half of the heap that the two caches leave, and at least an eighth.
+    long metadataBytes = Math.max(MAX_HEAP_BYTES / 8, MAX_HEAP_BYTES / 2 - indexCacheBytes);
     return new StorageSettings(
         directories,
         bufferBytes,
         (int) Long.highestOneBit(clamp(bufferBytes >> 15, 4 << 10, 64 << 10)),
         runBytes,
         clamp(bufferBytes / 2, 512 << 10, 1 << 30),
-        clamp(bufferBytes / 16, 1 << 20, 256 << 20),
+        indexCacheBytes,
         Duration.ofSeconds(60),
         Duration.ofSeconds(20),
         Duration.ofSeconds(30),
         Duration.ofSeconds(20),
-        Duration.ofMillis(500));
+        Duration.ofMillis(500),
+        metadataBytes);
   }
 
   public StorageSettings withMetadataBytes(long byteCount) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.faro.core.ShuffleKey;
+import io.faro.storage.FaultyFileAccess.Fault;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -69,6 +70,31 @@ class BufferHandoffTest extends StoreFixture {
     assertBlocks(readAll(SHUFFLE), expected);
     assertBlocks(readAll(other), otherBlocks);
     assertThat(Files.size(listBufferFiles().get(0))).isLessThan(bufferBytes * 5 / 4);
+    store.deleteApplication(SHUFFLE.applicationId());
+    store.deleteApplication(other.applicationId());
+    waitUntil(() -> store.getStatistics().bufferUsedBytes() == 0);
+  }
+
+  @Test
+  void reusesTheInheritedPagesDuringAFlushBacklog() throws IOException {
+    handOverAndExit();
+    open();
+    directories.forEach(directory -> files.setFault(directory, Fault.FLUSH_BLOCKED));
+    ShuffleKey other = new ShuffleKey(8, 0);
+    List<Block> otherBlocks = new ArrayList<>();
+    // Indexing changes the dirty bytes, so an attempt that fits exactly could be refused later.
+    int marginBytes = 48 << 10;
+    for (int attemptId = 0; store.tryReserve(marginBytes); attemptId++) {
+      store.release(marginBytes);
+      otherBlocks.addAll(appendAttempts(other, attemptId, 1));
+    }
+
+    assertThat(store.getStatistics().dirtyBytes()).isGreaterThan(bufferBytes * 9 / 10);
+    assertBlocks(readAll(other), otherBlocks);
+    assertThat(Files.size(listBufferFiles().get(0))).isLessThan(bufferBytes * 5 / 4);
+
+    files.clearFaults();
+    assertBlocks(readAll(SHUFFLE), expected);
     store.deleteApplication(SHUFFLE.applicationId());
     store.deleteApplication(other.applicationId());
     waitUntil(() -> store.getStatistics().bufferUsedBytes() == 0);

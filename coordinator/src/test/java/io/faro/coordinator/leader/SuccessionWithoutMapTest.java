@@ -3,6 +3,8 @@ package io.faro.coordinator.leader;
 import static io.faro.transport.proto.ErrorCode.ERROR_CODE_SERVER_REMOVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.coordinator.proto.Change;
+import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.rpc.RpcException;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +65,39 @@ class SuccessionWithoutMapTest {
     registerSuccessor(/* mapSaved= */ true);
 
     assertRefused(newRequest(NEW_ADDRESS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its request equals that of a successor that crashed before it saved a map",
+      withExceptions = AssertionError.class)
+  void hostThatASuccessorOfAnEarlierVersionReplacedIsRefusedAtANewAddress() {
+    registerSuccessor(/* mapSaved= */ false);
+
+    assertRefused(newRequest(NEW_ADDRESS).setMapSaved(false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an earlier leader does not record the replacement",
+      withExceptions = AssertionError.class)
+  void hostThatWasReplacedUnderAnEarlierLeaderIsRefusedAtANewAddress() {
+    registerSuccessor(/* mapSaved= */ true);
+    StateSnapshot.Builder state = cluster.log.getCommittedState().toBuilder();
+    for (int index = 0; index < state.getChangesCount(); index++) {
+      Change change = state.getChanges(index);
+      if (change.hasPutServer()) {
+        state.setChanges(
+            index,
+            change.toBuilder()
+                .setPutServer(change.getPutServer().toBuilder().clearReplacementMapVersion()));
+      }
+    }
+    cluster.log.restore(state.build());
+    cluster.failOver();
+    cluster.runSeconds(15);
+
+    assertRefused(newRequest(NEW_ADDRESS).setMapSaved(false));
   }
 
   @Test

@@ -35,7 +35,6 @@ public final class SimulatedProcess implements Platform {
   private final List<Runnable> deferredTasks = new ArrayList<>();
   private boolean alive = true;
   private boolean paused;
-  private boolean disksHung;
 
   public SimulatedProcess(Scheduler scheduler, String name) {
     this.scheduler = scheduler;
@@ -60,14 +59,8 @@ public final class SimulatedProcess implements Platform {
     paused = true;
   }
 
-  /** Blocks the disk threads until {@link #resume}. */
-  public void hangDisks() {
-    disksHung = true;
-  }
-
   public void resume() {
     paused = false;
-    disksHung = false;
     deferredTasks.forEach(task -> scheduler.schedule(Duration.ZERO, task));
     deferredTasks.clear();
   }
@@ -155,7 +148,7 @@ public final class SimulatedProcess implements Platform {
       if (!alive) {
         return;
       }
-      if (paused || (disksHung && maxDelay.equals(MAX_DISK_DELAY))) {
+      if (paused) {
         deferredTasks.add(() -> runTask(task));
         return;
       }

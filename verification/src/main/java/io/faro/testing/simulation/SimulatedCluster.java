@@ -226,6 +226,13 @@ final class SimulatedCluster {
     return pages;
   }
 
+  /** Returns the servers that have a block of partition 0. */
+  List<SimulatedServer> listHolders(ShuffleKey shuffle) {
+    return getServers().stream()
+        .filter(server -> listBlocks(server, shuffle, 1).get(0).size() > 0)
+        .toList();
+  }
+
   /** Returns those of {@code entries} whose blocks {@code server} returns. */
   BlockIndex filterReadable(SimulatedServer server, ShuffleKey shuffle, BlockIndex entries) {
     RpcConnection connection = connectToServer(server);
@@ -354,7 +361,8 @@ final class SimulatedCluster {
             Duration.ofSeconds(20),
             Duration.ofSeconds(draw(List.of(3, 30))),
             Duration.ofSeconds(20),
-            Duration.ofMillis(500));
+            Duration.ofMillis(500),
+            /* metadataBytes= */ 1L << 30);
     return new ServerSettings(
         name,
         rack,

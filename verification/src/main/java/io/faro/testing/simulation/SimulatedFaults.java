@@ -103,9 +103,7 @@ final class SimulatedFaults {
   }
 
   private void hangDisks(SimulatedServer server) {
-    server.getProcess().hangDisks();
-    scheduler.runFor(cluster.drawDuration(60));
-    server.getProcess().resume();
+    server.hangDisks(cluster.drawDuration(60));
   }
 
   /** Cuts one or both directions between the server and everything, executors or coordinators. */

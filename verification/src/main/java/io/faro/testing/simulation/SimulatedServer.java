@@ -29,6 +29,7 @@ final class SimulatedServer {
   private final KeyRing keyRing;
   private final SimulatedDisks disks;
   private final BadSector badSector = new BadSector();
+  private final DiskHang diskHang;
   private ServerSettings settings;
   private SimulatedProcess process;
   private CompletableFuture<ShuffleServer> server = new CompletableFuture<>();
@@ -52,6 +53,7 @@ final class SimulatedServer {
     this.keyRing = keyRing;
     this.settings = settings;
     this.disks = new SimulatedDisks(scheduler.getRandom());
+    this.diskHang = new DiskHang(scheduler);
     this.process = startProcess();
   }
 
@@ -172,6 +174,11 @@ final class SimulatedServer {
     process.close();
   }
 
+  /** Blocks every disk operation for {@code duration}, and returns at its end. */
+  void hangDisks(Duration duration) {
+    diskHang.runFor(duration);
+  }
+
   /** Kills the process for good. */
   void destroy() {
     removed = true;
@@ -214,8 +221,9 @@ final class SimulatedServer {
 
   private FileAccess newFileAccess(SimulatedProcess owner) {
     FileAccess files =
-        badSector.wrap(
-            disks.newFileAccess((operation, path) -> beforeStep(owner, operation, path)));
+        diskHang.wrap(
+            badSector.wrap(
+                disks.newFileAccess((operation, path) -> beforeStep(owner, operation, path))));
     return handoffSupported
         ? files
         : new ForwardingFileAccess(files) {

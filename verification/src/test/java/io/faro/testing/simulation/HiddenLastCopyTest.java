@@ -18,6 +18,7 @@ import io.faro.transport.proto.UpgradeStatus;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +34,8 @@ class HiddenLastCopyTest extends SimulationTestBase {
     AFTER_LOSS
   }
 
+  private static final Path SPARE_DIRECTORY = Path.of("/spare");
+
   private SimulatedCluster cluster;
   private Application application;
   private ShuffleKey shuffle;
@@ -47,7 +50,7 @@ class HiddenLastCopyTest extends SimulationTestBase {
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
     application = driver.registerApplication(cluster);
     shuffle = driver.writeShuffle(application, 0, "text").handle().getKey();
-    List<SimulatedServer> holders = listHolders();
+    List<SimulatedServer> holders = cluster.listHolders(shuffle);
     survivor = holders.get(0);
     otherHolder = holders.get(1);
     survivor.runAfterNextExit(survivor.getDisks().getSharedMemory()::clear);
@@ -59,7 +62,7 @@ class HiddenLastCopyTest extends SimulationTestBase {
             .map(disk -> Path.of(disk.getPath()))
             .findAny()
             .orElseThrow();
-    addDisk(Path.of("/spare"));
+    addDisk(SPARE_DIRECTORY);
   }
 
   @ParameterizedTest
@@ -70,6 +73,24 @@ class HiddenLastCopyTest extends SimulationTestBase {
     ServerStatus status = cluster.getStatus(survivor);
     assertThat(status.getRepairCheckPending()).isFalse();
     assertThat(status.getUnderReplicatedBytes()).isPositive();
+  }
+
+  @Test
+  void statusShowsUnfinishedRepairUntilAServerWhoseDisksAllFailedRecovers() {
+    List<Path> directories =
+        Stream.concat(survivor.getDirectories().stream(), Stream.of(SPARE_DIRECTORY)).toList();
+    directories.forEach(path -> survivor.getDisks().setCondition(path, Condition.ALL_FAILS));
+    otherHolder.erase(Duration.ofSeconds(1));
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+
+    ServerStatus status = cluster.getStatus(survivor);
+    assertThat(status.getRepairCheckPending()).isFalse();
+    assertThat(status.getUnderReplicatedBytes()).isPositive();
+
+    directories.forEach(path -> survivor.getDisks().setCondition(path, Condition.HEALTHY));
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
   }
 
   @ParameterizedTest
@@ -83,7 +104,7 @@ class HiddenLastCopyTest extends SimulationTestBase {
     }
     cluster.waitUntilHealthy();
 
-    assertThat(listHolders()).hasSize(2);
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
   }
 
   @ParameterizedTest
@@ -97,7 +118,7 @@ class HiddenLastCopyTest extends SimulationTestBase {
     addDisk(Path.of("/replacement"));
     cluster.waitUntilHealthy();
 
-    assertThat(listHolders()).isEmpty();
+    assertThat(cluster.listHolders(shuffle)).isEmpty();
   }
 
   @ParameterizedTest
@@ -165,7 +186,7 @@ class HiddenLastCopyTest extends SimulationTestBase {
 
     assertThat(cluster.getStatus(survivor).getRepairEpoch()).isPositive();
     assertThat(cluster.findHealthProblem(cluster.listServerStatuses())).isEmpty();
-    assertThat(listHolders()).hasSize(2);
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
   }
 
   private void hideLastCopy(Restart restart) {
@@ -207,11 +228,5 @@ class HiddenLastCopyTest extends SimulationTestBase {
         survivor,
         Methods.DRAIN_DISK,
         DiskRequest.newBuilder().setPath(failedDirectory.toString()).setForce(true).build());
-  }
-
-  private List<SimulatedServer> listHolders() {
-    return cluster.getServers().stream()
-        .filter(server -> cluster.listBlocks(server, shuffle, 1).get(0).size() > 0)
-        .toList();
   }
 }

@@ -51,7 +51,8 @@ class StorageCrashTest {
           Duration.ofSeconds(20),
           Duration.ofSeconds(1),
           Duration.ofSeconds(20),
-          Duration.ofMillis(200));
+          Duration.ofMillis(200),
+          /* metadataBytes= */ 1L << 30);
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
