@@ -18,9 +18,9 @@
 A tester (a model) then got wrong answers from two more methods:
 
 - Spark 4's `transpose` collects its rows in the analyzer. Its top-k sort was marked, but over one row the optimizer removes that sort. A `collect` of a physical plan that belongs to no query now counts as embedded (`PySparkIT.failsTransposeOfLostRows`).
-  By reading, a `spark.sql.execution.topKSortFallbackThreshold` below the row limit of `transpose`, 500 by default, would still escape.
-- **Open:** PySpark's `sortByKey` returns an RDD unchanged if its `count` is 0, so rows of a recomputation stay unsorted. That job has the same function as a user's `count`, after which a change must be accepted (P129).
-  `sortsRddThatWasEmptyBeforeALoss` is expected to fail.
+  With a `spark.sql.execution.topKSortFallbackThreshold` below its row limit, it still kept the old rows on 4.1.2: it then takes them from a full sort, in jobs without a scope.
+  The rule now tests the type of the tasks' results instead of the scope, which covers `take` too and still excludes iterators.
+- PySpark's [`sortByKey` of an empty RDD](bug-spark-sort-of-empty-rdd.md).
 
 **Tests.** `EmbeddedResultIT.failsPivotWhoseColumnsWereCollectedFromOtherRows`, `failsExactSampleWhoseThresholdsWereComputedFromOtherRecords`, and `check_sliding` of `PySparkIT`.
 

@@ -28,6 +28,7 @@ The verdicts come from reading. Ids such as P28 are those of the testers' list o
 | P105 | The checker can excuse large reads from saturated disks. | [The disks need 8 s](bug-overload-tests.md) for that burst. |
 | P125 | A corrupt block is found only by the task that fetches it, so one retry may not cover all. | [Finding it takes a read of the whole shuffle](bug-spark-corrupt-maps.md), which need not fit in the search's 60 s. |
 | P129 | After a change, a plan with an old broadcast, checkpoint, skipped partition or removed join fails, as does a new query that embeds the shuffle again. | [Spark keeps the value](spark-promises-0.2.1.md), and [calls the plugin no more](bug-spark-new-queries-after-change.md). |
+| P129 | After a change, jobs fail if a PySpark `count` of the shuffle has returned 0. | [`sortByKey` runs the same job](bug-spark-sort-of-empty-rdd.md), and then returns its input unsorted. |
 | P129 | A complete cache is dropped, and an unfinished iterator fails a later one. | [The cache gave wrong answers](bug-spark-rollback-lineage.md), and [a job does not name its iterator](bug-spark-digest-gaps.md). |
 | P130 | Sums that spilled at other points, reordered Python dicts, and reordered records in an unknown format count as changed. | [A digest that accepts them](bug-spark-false-changes.md) accepts a wrong answer. |
 | P135 | A referenced Dataset keeps its shuffles. | [A recomputation can give other rows](spark-promises-0.2.1.md), against P118. |
@@ -37,6 +38,7 @@ The verdicts come from reading. Ids such as P28 are those of the testers' list o
 | Promise | Miss | Attempt |
 |---|---|---|
 | P129 | A new job that contains no old result fails on an embedded shuffle. Some top-k sorts and large PySpark functions count as embedded. | [Three gave wrong answers](bug-spark-new-queries-after-change.md). |
+| P129 | After a change, jobs fail if `takeSample` has read the shuffle. So does a DataFrame from `toDF` or `read.json`, even if its schema was inferred after the change. | Accepting all of them gave wrong answers, for [samples](bug-spark-take-sample.md) and [schemas](bug-spark-inferred-schema.md). |
 | P129 | A running map stage of another job fails when its cache is dropped. In 0.2.0 it ran again. | [None](bug-spark-dropped-cache-fails-job.md) |
 | P130 | Hash tables in another order, shared objects under Kryo and Python classes of a task count as changed. | [Kryo](bug-spark-false-changes.md), [Python](bug-spark-pickled-code.md) |
 | P118 | In two cases, a join with an empty side reports errors that the built-in shuffle skips. | [The other cases are fixed](bug-spark-empty-join-side.md). |

@@ -117,11 +117,11 @@ def check_zip_with_index(context: SparkContext, closure_bytes: int = 0) -> None:
 
 def assert_fails_as_nondeterministic(action: Callable[[], object]) -> None:
     try:
-        action()
+        result = action()
     except Py4JJavaError as error:
         assert "is nondeterministic" in str(error), error
     else:
-        raise AssertionError("the job has combined two contents without an error")
+        raise AssertionError(f"the job has combined two contents without an error: {result!s:.500}")
 
 
 def check_large_function(context: SparkContext) -> None:
@@ -189,26 +189,108 @@ def check_class_of_a_task(context: SparkContext) -> None:
     check_recomputed_rows(context, lambda id: collections.namedtuple("Point", "x y")(id, id), is_changed=False)
 
 
+def create_growing_rows(context: SparkContext, initial_count: int) -> "tuple[RDD[tuple[int, int]], Callable[[], None]]":
+    """Returns a shuffle of initial_count rows, and a function that loses it, after which it has 20."""
+    marker = Path(tempfile.mkdtemp(dir="."), "recomputing").absolute()
+    ids = context.range(20, numSlices=2).filter(lambda id: id < initial_count or marker.exists())
+    rows = ids.map(lambda id: (id, id)).partitionBy(2)
+    spark_context = context._jsc.sc()
+    shuffle_id = spark_context.newShuffleId() + 1
+    # This registers the shuffle.
+    context.runJob(rows, list)
+
+    def lose_shuffle() -> None:
+        marker.touch()
+        spark_context.env().mapOutputTracker().unregisterAllMapAndMergeOutput(shuffle_id)
+
+    return rows, lose_shuffle
+
+
 def check_sort_of_empty_rdd(context: SparkContext) -> None:
-    marker = Path("recomputing").absolute()
-    rows = context.range(20, numSlices=2).filter(lambda id: marker.exists()).map(lambda id: (id, id)).partitionBy(2)
+    def check_sort(sort: Callable[[RDD], RDD], initial_count: int = 5) -> None:
+        rows, lose_shuffle = create_growing_rows(context, initial_count)
+        descending = sort(rows.filter(lambda row: row[0] >= initial_count))
+        lose_shuffle()
+        assert_fails_as_nondeterministic(descending.collect)
+
+    check_sort(lambda rows: rows.sortByKey(False, 2))
+    check_sort(lambda rows: rows.sortByKey(False, 2), initial_count=0)
+    check_sort(lambda rows: rows.sortBy(lambda row: row[1], False, 2))
+    # Another thread's action leaves the call site of this thread's earlier count in place.
+    with SCCallSiteSync(context):
+        context._jsc.setCallSite("count at example.py:1")
+        check_sort(lambda rows: rows.sortByKey(False, 2))
+
+    # Neither a positive count, here with an empty partition, nor that of foreach is embedded.
+    rows, lose_shuffle = create_growing_rows(context, 1)
     descending = rows.sortByKey(False, 2)
-    marker.touch()
-    lose_last_shuffle(context)
+    rows.foreach(lambda row: None)
+    rows.foreachPartition(lambda rows: None)
+    for copy_count in (1 << 8, 1 << 16):
+        assert rows.flatMap(lambda row: range(copy_count)).count() == copy_count
+    lose_shuffle()
     assert descending.keys().collect() == list(range(19, -1, -1))
+
+
+def check_inferred_schema(context: SparkContext) -> None:
+    """The old records lack the field or the type of the new ones."""
+    session = SparkSession(context)
+
+    def select_last_id(rows: RDD) -> RDD:
+        return rows.keys().coalesce(1).mapPartitions(lambda ids: [max(ids)])
+
+    frame_factories = [
+        lambda ids: ids.map(lambda id: {f"column{id}": id}).toDF(),
+        lambda ids: ids.map(lambda id: {f"column{id}": id}).toDF(sampleRatio=1.0),
+        lambda ids: session.read.json(ids.map(lambda id: f'{{"column{id}": {id}}}')),
+        lambda ids: session.read.csv(ids.map(lambda id: "," * id + str(id))),
+    ]
+    if not context.version.startswith("3."):
+        frame_factories.append(lambda ids: session.read.xml(ids.map(lambda id: f"<ROW><c{id}>1</c{id}></ROW>")))
+    for create_frame in frame_factories:
+        rows, lose_shuffle = create_growing_rows(context, 5)
+        frame = create_frame(select_last_id(rows))
+        lose_shuffle()
+        assert_fails_as_nondeterministic(frame.collect)
+        assert select_last_id(rows).map(lambda id: (id,)).toDF("id long").collect() == [(19,)]
+
+
+def check_take_sample(context: SparkContext) -> None:
+    """The shuffle is lost between the count and the collect of one takeSample."""
+    rows, lose_shuffle = create_growing_rows(context, 5)
+
+    def count_and_lose_shuffle() -> int:
+        row_count = RDD.count(rows)
+        lose_shuffle()
+        return row_count
+
+    rows.count = count_and_lose_shuffle
+    assert_fails_as_nondeterministic(lambda: rows.takeSample(False, 10))
+
+
+def check_take_sample_without_call_site(context: SparkContext) -> None:
+    with SCCallSiteSync(context):
+        check_take_sample(context)
 
 
 def check_transpose(context: SparkContext) -> None:
     if context.version.startswith("3."):
         print("only Spark 4 has transpose")
         return
-    ids = create_random_ids(context)
-    # This gives the shuffle the id 0.
-    ids.count()
-    rows = SparkSession(context).createDataFrame(ids, "key double, id long")
-    maximum = rows.selectExpr("'maximum'", "max(key)").transpose()
-    context._jsc.sc().env().mapOutputTracker().unregisterAllMapAndMergeOutput(0)
-    assert_fails_as_nondeterministic(rows.crossJoin(maximum).collect)
+    session = SparkSession(context)
+    # Spark removes the sort of one row. It takes more rows with a top-k sort, or from a full sort.
+    for query, top_k_threshold in (
+        ("SELECT 'maximum', max(id) FROM ids", 1000),
+        ("SELECT key % 2, max(id) FROM ids GROUP BY 1", 1000),
+        ("SELECT key % 2, max(id) FROM ids GROUP BY 1", 10),
+    ):
+        session.conf.set("spark.sql.execution.topKSortFallbackThreshold", top_k_threshold)
+        ids, lose_shuffle = create_growing_rows(context, 5)
+        rows = session.createDataFrame(ids, "key long, id long")
+        rows.createOrReplaceTempView("ids")
+        maximums = session.sql(query).transpose()
+        lose_shuffle()
+        assert_fails_as_nondeterministic(rows.crossJoin(maximums).collect)
 
 
 def check_nondeterministic_job(context: SparkContext, gate_directory: str) -> None:

@@ -108,6 +108,45 @@ class AdaptivePlanIT {
         });
   }
 
+  @Test
+  @ExpectedToFail("no mark covers the fact that the right side of the semi join has rows")
+  void skipsErrorsOfAJoinWithAnEmptySideBelowASemiJoin() {
+    checkJoinWithoutACondition("SEMI", true);
+  }
+
+  @Test
+  @ExpectedToFail("no mark covers the fact that the right side of the anti join has rows")
+  void skipsErrorsOfAJoinWithAnEmptySideBelowAnAntiJoin() {
+    checkJoinWithoutACondition("ANTI", true);
+  }
+
+  /** Without the digest, Spark applies its own rule. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SEMI", "ANTI"})
+  void skipsErrorsBelowAJoinWithoutAConditionWithoutTheDigest(String joinType) {
+    checkJoinWithoutACondition(joinType, false);
+  }
+
+  private void checkJoinWithoutACondition(String joinType, boolean digestEnabled) {
+    spark.runApplication(
+        Map.of("spark.faro.digest", String.valueOf(digestEnabled)),
+        (session, context) -> {
+          // The application inherits this setting from the JVM's first one, which had the digest.
+          session.conf().set(EXCLUDED_RULES_KEY, "");
+          divideByZero(session).toDF("key", "quotient").createTempView("quotients");
+          session
+              .range(0, 100, 1, 2)
+              .selectExpr("id % 5 AS key", "id")
+              .where("id < 0")
+              .repartition(3, functions.col("id"))
+              .createTempView("empty");
+          String text =
+              "SELECT id FROM range(3) LEFT %s JOIN".formatted(joinType)
+                  + " (SELECT * FROM quotients q JOIN empty e ON q.key = e.key AND quotient > id)";
+          assertThat(session.sql(text).collectAsList()).hasSize(joinType.equals("SEMI") ? 0 : 3);
+        });
+  }
+
   /** Returns an aggregate that fails after its exchange, in the stage of a sort-merge join. */
   private static Dataset<Row> divideByZero(SparkSession session) {
     session.conf().set("spark.sql.ansi.enabled", "true");
@@ -125,6 +164,16 @@ class AdaptivePlanIT {
     Gate marker = this.marker;
     spark.runApplication(
         (session, context) -> checkRemovedSide(session, context, marker, cachesSide));
+  }
+
+  @Test
+  @ExpectedToFail("no job is known to be free of the removed join")
+  void acceptsNewQueryOverARemovedSideThatIsNoLongerEmpty() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) ->
+            assertThat(checkRemovedSide(session, context, marker, false).collectAsList())
+                .hasSize(5));
   }
 
   /** A builder of Spark 3.5 keeps the rules that the first application has injected. */
@@ -149,7 +198,8 @@ class AdaptivePlanIT {
         .join();
   }
 
-  private static void checkRemovedSide(
+  /** Returns a new Dataset for the same join. */
+  private static Dataset<Row> checkRemovedSide(
       SparkSession session, JavaSparkContext context, Gate marker, boolean cachesSide)
       throws IOException {
     session.conf().set("spark.sql.autoBroadcastJoinThreshold", "-1");
@@ -165,6 +215,7 @@ class AdaptivePlanIT {
     marker.open();
     loseAllShuffles(context);
     assertThatThrownBy(smallIds::collectAsList).hasMessageContaining("is nondeterministic");
+    return ids.join(largeIds, functions.expr("value = key"), "anti");
   }
 
   @Test

@@ -32,6 +32,8 @@ import org.apache.spark.sql.functions;
 import org.apache.spark.sql.streaming.StreamingQuery;
 import org.apache.spark.sql.streaming.Trigger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
@@ -108,6 +110,50 @@ class EmbeddedResultIT {
           base.join(broadcastSizes(base), "group").collectAsList();
           loseFirstShuffle(context);
           assertThat(base.select("group").collectAsList()).hasSize(ID_COUNT);
+        });
+  }
+
+  @Test
+  @ExpectedToFail("the jobs of an iterator have no execution id that would identify their query")
+  void acceptsNewIteratorOverAShuffleThatWasBroadcast() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          base.join(broadcastSizes(base), "group").collectAsList();
+          loseFirstShuffle(context);
+          assertThat(base.select("group").toLocalIterator()).toIterable().hasSize(ID_COUNT);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failsNewQueryOverTheRddOfAnOldPlan(boolean cachesInput) {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          JavaRDD<Row> uncachedRows = base.select("group").javaRDD();
+          if (cachesInput) {
+            base.cache();
+          }
+          Dataset<Row> oldQuery = base.join(broadcastSizes(base), "group");
+          Dataset<Row> oldRows = session.createDataFrame(oldQuery.javaRDD(), oldQuery.schema());
+          loseFirstShuffle(context);
+          assertThatThrownBy(uncachedRows::count).hasMessageMatching(NONDETERMINISM_ERROR);
+          assertThatThrownBy(oldRows.where("size > 0")::collectAsList)
+              .hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @Test
+  void acceptsJobsAfterAnIteratorAndATake() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Row> base = createRandomGroups(session, context);
+          assertThat(base.toLocalIterator()).toIterable().hasSize(ID_COUNT);
+          base.takeAsList(5);
+          base.tail(5);
+          loseFirstShuffle(context);
+          assertThat(base.collectAsList()).hasSize(ID_COUNT);
         });
   }
 
@@ -244,6 +290,33 @@ class EmbeddedResultIT {
                   .sampleByKeyExact(false, Map.of(0, 0.5, 1, 0.5), 1);
           loseFirstShuffle(context);
           assertThatThrownBy(sample::count).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  /** Its last job collects all records if its first has counted no more than it should return. */
+  @Test
+  void failsJobsAfterTakeSampleUnderAnotherCallSite() {
+    spark.runApplication(
+        (session, context) -> {
+          context.setCallSite("example");
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          ids.takeSample(false, ID_COUNT);
+          loseFirstShuffle(context);
+          assertThatThrownBy(ids::collect).hasMessageMatching(NONDETERMINISM_ERROR);
+        });
+  }
+
+  @Test
+  void failsJsonWhoseSchemaWasInferredFromOtherRecords() {
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<String> lines =
+              createRandomGroups(session, context)
+                  .selectExpr("to_json(map(string(`group`), 1))")
+                  .as(Encoders.STRING());
+          Dataset<Row> rows = session.read().json(lines);
+          loseFirstShuffle(context);
+          assertThatThrownBy(rows::collectAsList).hasMessageMatching(NONDETERMINISM_ERROR);
         });
   }
 

@@ -43,10 +43,32 @@ class PySparkIT {
     runScript(listPythons()[0], environment, 0, "check_class_of_a_task");
   }
 
+  @ParameterizedTest
+  @MethodSource("listPythons")
+  void failsSortOfAnRddThatWasEmptyBeforeALoss(String python, SparkEnvironment environment)
+      throws Exception {
+    runScript(python, environment, 0, "check_sort_of_empty_rdd");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPythons")
+  void failsDataFrameWhoseSchemaWasInferredFromLostRecords(
+      String python, SparkEnvironment environment) throws Exception {
+    runScript(python, environment, 0, "check_inferred_schema");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listPythons")
+  void failsTakeSampleThatCountedLostRecords(String python, SparkEnvironment environment)
+      throws Exception {
+    runScript(python, environment, 0, "check_take_sample");
+  }
+
   @Test
-  @ExpectedToFail("sortByKey runs a plain count, and returns an empty RDD unchanged")
-  void sortsRddThatWasEmptyBeforeALoss(SparkEnvironment environment) throws Exception {
-    runScript(listPythons()[0], environment, 0, "check_sort_of_empty_rdd");
+  @ExpectedToFail("without a call site, its jobs equal a plain count and a plain collect")
+  void failsTakeSampleWhileAnotherThreadRunsAnAction(SparkEnvironment environment)
+      throws Exception {
+    runScript(listPythons()[0], environment, 0, "check_take_sample_without_call_site");
   }
 
   @ParameterizedTest

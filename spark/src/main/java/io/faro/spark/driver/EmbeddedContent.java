@@ -12,6 +12,7 @@ import org.apache.spark.rdd.PartitionwiseSampledRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ResultStage;
 import scala.Function1;
+import scala.Tuple2;
 import scala.Tuple3;
 
 /**
@@ -24,11 +25,20 @@ final class EmbeddedContent {
   private static final Pattern OPERATOR_SCOPE = Pattern.compile("\"name\":\"\\p{Lu}");
 
   private static final Pattern METHOD_SCOPE =
-      Pattern.compile("zipWithIndex|sampleByKeyExact|histogram");
+      Pattern.compile("zipWithIndex|sampleByKeyExact|histogram|takeSample");
 
   /** PySpark sets no scope, and no call site while another thread runs an action. */
   private static final Pattern PYTHON_METHOD = Pattern.compile("RDD\\.(zipWithIndex|histogram)");
 
+  /** No function of its own identifies the jobs of PySpark's {@code takeSample}. */
+  private static final String TAKE_SAMPLE_CALL_SITE = "takeSample at ";
+
+  /** PySpark's {@code createDataFrame} applies this function only for a schema that it infers. */
+  private static final Pattern PYTHON_ROW_CONVERTER =
+      Pattern.compile("_create_converter\\.<locals>\\.convert_struct");
+
+  private static final String SPARK_3_READER_CLASS = "org.apache.spark.sql.DataFrameReader";
+  private static final String SPARK_4_READER_CLASS = "org.apache.spark.sql.classic.DataFrameReader";
   private static final String SLIDING_CLASS = "org.apache.spark.mllib.rdd.SlidingRDD";
   private static final String PLAN_CLASS = "org.apache.spark.sql.execution.SparkPlan";
 
@@ -43,8 +53,9 @@ final class EmbeddedContent {
             || (OPERATOR_SCOPE.matcher(scope).find() && !returnsTopKSort(rdd, scope, properties));
     boolean isEmbedded =
         METHOD_SCOPE.matcher(scope).find()
+            || stage.name().startsWith(TAKE_SAMPLE_CALL_SITE)
             || runsFunctionOf(rdd, SLIDING_CLASS)
-            || collectsPlanWithoutQuery(rdd, scope, properties)
+            || collectsPlanWithoutQuery(rdd, properties)
             || findQuery(properties).map(query -> query.collectsPivotValues()).orElse(false)
             || (rdd instanceof PythonRDD python
                 && PythonFunctions.mayContainName(python, PYTHON_METHOD))
@@ -57,6 +68,23 @@ final class EmbeddedContent {
   /** Spark checkpoints such an RDD after the next job that depends on it. */
   static boolean awaitsCheckpoint(RDD<?> rdd) {
     return rdd.checkpointData().isDefined() && !rdd.isCheckpointed();
+  }
+
+  /**
+   * Throws if {@code rdd} converts changed records to a schema that may have been inferred from the
+   * old ones. The inferring job can equal a plain {@code first}, so only this RDD shows it.
+   */
+  static void checkInferredSchema(RDD<?> rdd, ContentChange version) {
+    if (version.sequence() > 0
+        && (runsFunctionOf(rdd, SPARK_3_READER_CLASS)
+            || runsFunctionOf(rdd, SPARK_4_READER_CLASS)
+            || (rdd instanceof PythonRDD python
+                && PythonFunctions.mayContainName(python, PYTHON_ROW_CONVERTER)))) {
+      throw new ContentConflictException(
+          version.describeConflict(
+              "may have determined the schema of a DataFrame",
+              "Unpersist the shuffled Dataset or RDD and create it again"));
+    }
   }
 
   static ContentConflictException createConflict(ContentChange change) {
@@ -84,9 +112,12 @@ final class EmbeddedContent {
         && findQuery(properties).map(query -> query.returnsTopKSort()).orElse(false);
   }
 
-  /** An action has a query. The analyzer, which embeds the rows of {@code transpose}, has none. */
-  private static boolean collectsPlanWithoutQuery(RDD<?> rdd, String scope, Properties properties) {
-    return scope.contains("\"name\":\"collect\"")
+  /**
+   * An action has a query. The analyzer, which embeds the rows of {@code transpose}, has none. Nor
+   * has an iterator, but only the tasks that collect or take rows pair them with their count.
+   */
+  private static boolean collectsPlanWithoutQuery(RDD<?> rdd, Properties properties) {
+    return rdd.elementClassTag().runtimeClass() == Tuple2.class
         && runsFunctionOf(rdd, PLAN_CLASS)
         && findQuery(properties).isEmpty();
   }

@@ -129,6 +129,7 @@ final class ReadConsistency {
         throw EmbeddedContent.createConflict(content.getLastChange());
       }
     }
+    versions.forEach(EmbeddedContent::checkInferredSchema);
 
     if (stage instanceof ShuffleMapStage mapStage) {
       shuffles
@@ -136,7 +137,12 @@ final class ReadConsistency {
           .ifPresent(output -> output.getContent().discardStaleOutputs(version));
     } else {
       if (state.sequence == null) {
-        state.sequence = sequences.addJob((ResultStage) stage);
+        ResultSequences.Sequence sequence = sequences.addJob((ResultStage) stage);
+        state.sequence = sequence;
+        Set<Integer> shuffleIds = lineage.getShuffleIds();
+        EmptyCountListener.attachToCount(
+            (ResultStage) stage,
+            () -> markEmbedded(shuffles.listContents(shuffleIds), sequence.getDeliveredVersion()));
       }
       state.sequence.checkVersion(version);
       state.embeddedShuffleIds =

@@ -57,6 +57,10 @@ final class ResultSequences {
       }
     }
 
+    ContentChange getDeliveredVersion() {
+      return Objects.requireNonNullElse(deliveredVersion, ContentChange.NONE);
+    }
+
     void recordResult(ContentChange version) {
       checkVersion(version);
       deliveredVersion = version;
