@@ -12,7 +12,8 @@ That takeover drained a serving process without admission, so a third tester, a 
 The second tester also passed the check with an executable that outlasts the lock, and under a leader of 0.2.0. `run` therefore compares the disks itself too (`MaintenanceIT.runFailsForALostDiskAlthoughItsLockHasExpired`).
 The third tester showed that this comparison missed erased disks, which are healthy. The status now has each server's last replacement (`runFailsForErasedOnlyCopiesAlthoughItsLockHasExpired`).
 A leader of 0.2.0 shows only that a start was not clean, so there `run` also stops after a harmless kill while an application has `disk` durability.
+A fourth tester, a model, passed the check with erased disks at other paths, and the admission with a drained server that still served reads. The check no longer compares the paths of an erased server, and every takeover of a live server waits.
 
-**Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`, and the three tests after it.
+**Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`, and the tests after it.
 
 **Cost.** Additive fields in the lock and the status. A separate `release` has no earlier state of its own, so it checks no disk after the lock's time to live, or under coordinators before 0.2.1.

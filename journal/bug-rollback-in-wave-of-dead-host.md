@@ -8,6 +8,7 @@
 
 The first version derived that answer from the finalized version. A second tester, a model, broke it with a later `finalize`. It would also have overridden a version that was selected by hand on any dead server.
 The second version recorded only the servers that the last plan had ordered, and a third tester, a model, put a rolling restart before the rollback. Every dead server now gets the record.
+A fourth, a model, showed that a server which returned without a restart kept it past `finalize`, and was downgraded at its next failed start. `finalize` now clears it for every server that is not dead (`finalizationEndsTheRollback...`).
 
 **Test.** `UpgradeVersionsTest.rollbackDuringTheWaveOfADeadHostSkipsIt` and `hostThatBootsAfterARollbackAndARollingRestartLeavesTheRejectedVersion`.
 

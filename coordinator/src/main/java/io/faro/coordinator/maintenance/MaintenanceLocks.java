@@ -277,12 +277,15 @@ public final class MaintenanceLocks {
         .build();
   }
 
-  /** A server that has returned to service under a failed run's lock needs a new admission. */
+  /** A server that serves at least reads under a failed run's lock needs a new admission. */
   private Optional<String> findTakeoverObstacle(LockRecord lock, List<ServerRecord> servers) {
-    boolean returned =
+    boolean mayServe =
         lock.getReleasing()
-            || servers.stream().anyMatch(server -> membership.findDrainTarget(server) == null);
-    return lock.getAbandoned() && returned
+            || servers.stream()
+                .anyMatch(
+                    server ->
+                        membership.isLive(server) || membership.findDrainTarget(server) == null);
+    return lock.getAbandoned() && mayServe
         ? admission.findFleetObstacle(servers).or(applications::findEndangeredRead)
         : Optional.empty();
   }
@@ -359,9 +362,10 @@ public final class MaintenanceLocks {
       boolean erased =
           server.getReplacementMapVersion() != entry.getReplacementMapVersion()
               && applications.hasDiskDurability();
+      List<String> failedPaths = listDiskPaths(server, DiskReports::hasFailed);
       List<String> lostPaths =
-          listDiskPaths(server, disk -> erased || DiskReports.hasFailed(disk)).stream()
-              .filter(entry.getWorkingDisksList()::contains)
+          entry.getWorkingDisksList().stream()
+              .filter(path -> erased || failedPaths.contains(path))
               .toList();
       if (!lostPaths.isEmpty() && verifier.verify(server).equals(VerificationResult.PASSED)) {
         return Optional.of(

@@ -251,6 +251,15 @@ public final class UpgradeCommands {
         .setState(UpgradeState.UPGRADE_STATE_FINALIZED)
         .setFinalizedVersion(runningVersions.get(0));
     writeUpgrade(upgrade);
+    // These servers run the finalized version, so no earlier rollback may name another one.
+    for (ServerRecord server : List.copyOf(state.getServers())) {
+      if (!server.getDead() && !server.getRollbackVersion().isEmpty()) {
+        writer.write(
+            Change.newBuilder()
+                .setPutServer(
+                    server.toBuilder().clearRollbackVersion().clearRolledBackIncarnation()));
+      }
+    }
   }
 
   /**

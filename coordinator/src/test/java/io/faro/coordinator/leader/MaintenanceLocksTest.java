@@ -16,7 +16,9 @@ import io.faro.transport.proto.WriteRefusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaintenanceLocksTest {
   private final FakeCluster cluster = new FakeCluster(21);
@@ -70,8 +72,9 @@ class MaintenanceLocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void releaseFailsForErasedDisksOnlyIfShufflesMayHaveOneCopy(boolean diskDurability) {
+  @CsvSource({"true, ''", "true, /new", "false, ''"})
+  void releaseFailsForErasedDisksOnlyIfShufflesMayHaveOneCopy(
+      boolean diskDurability, String pathSuffix) {
     cluster.registerApplication(
         RegisterApplicationRequest.newBuilder()
             .setRequestId("r")
@@ -81,6 +84,7 @@ class MaintenanceLocksTest {
     server.writesCheckpoint = false;
     server.terminate();
     server.serverId = 0;
+    server.disk = server.disk.toBuilder().setPath(server.disk.getPath() + pathSuffix).build();
     server.start();
     cluster.runSeconds(2);
     release("s1");
@@ -132,6 +136,33 @@ class MaintenanceLocksTest {
     acquire(request);
     cluster.runSeconds(2);
     assertThat(acquire(request).getDrained()).isTrue();
+  }
+
+  @Test
+  void nextRunStopsAServerThatStillServesReadsOnlyWhileNoOtherDomainIsDown() {
+    AcquireLockRequest.Builder request =
+        AcquireLockRequest.newBuilder().addServers("s1").setDrainRestarted(true);
+    acquire(request.setOwnerId(1));
+    cluster.runSeconds(2);
+    abandonLocks(1);
+    FakeServer other = cluster.servers.get(1);
+    other.terminate();
+    cluster.runSeconds(2);
+
+    assertThat(acquire(request.setOwnerId(2)).getWaitingReason()).contains("'s2' of domain 1");
+
+    other.start();
+    cluster.runSeconds(2);
+    assertThat(acquire(request).getDrained()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("A dead server that is only cut off looks like a host that needs a reboot")
+  void deadServerThatStillRunsIsNotReportedAsDrained() {
+    server.silent = true;
+    cluster.runSeconds(30);
+
+    assertThat(acquire("s1").getDrained()).isEqualTo(server.drained);
   }
 
   @Test

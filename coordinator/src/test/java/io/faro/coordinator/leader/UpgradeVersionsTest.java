@@ -227,6 +227,24 @@ class UpgradeVersionsTest {
   }
 
   @Test
+  void finalizationEndsTheRollbackOfAServerThatReturnedWithoutARestart() {
+    start("2", 1);
+    first.silent = true;
+    cluster.runSeconds(30);
+    rollBack();
+    first.silent = false;
+    cluster.runSeconds(30);
+    start("2", 0);
+    runCommand(UpgradeCommands::finalizeUpgrade);
+
+    TargetVersionRequest request = TargetVersionRequest.newBuilder().setName(first.name).build();
+    TargetVersionResponse response =
+        cluster.call(leader -> leader.upgradeCommands.getTargetVersion(request));
+
+    assertThat(response.getTargetVersion()).isEmpty();
+  }
+
+  @Test
   void deadServerThatMissedNoRollbackMayStartAVersionThatWasSelectedByHand() {
     last.crash();
     cluster.runSeconds(15);
