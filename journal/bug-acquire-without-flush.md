@@ -6,6 +6,8 @@
 
 **Fix.** The command fails for a server that was not dead at its start. For one that was, it says that no flush is confirmed. `maintenance run` goes on as before: it claims no flush, and waits for a new process.
 
+**Open** for a server that was dead before the command. The coordinators cannot tell a cut-off server from a host that needs its reboot (`MaintenanceLocksTest.deadServerThatStillRunsIsNotReportedAsDrained`, expected to fail).
+
 **Test.** `MaintenanceIT.acquireFailsIfItsServerDiesBeforeTheFlush`, `releaseAwaitsTheRestartOfADeadOrDecommissioningServer`.
 
 **Cost.** One more status request.

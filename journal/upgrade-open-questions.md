@@ -17,6 +17,14 @@ A supervisor cannot know of a `finalize` without asking, so the second promise w
 It cannot tell the coordinators that it has ended. The next run waits for the lock's expiry, and names the command that ends the lock sooner.
 Taking the lock over unasked would be unsafe, because the first run may still be stopping servers.
 
+## `acquire` directly after a forced release
+
+It can see the `drained` flag of the previous lock. That flag is still true: a server [takes writes again only after the leader has recorded its resume](bug-disk-copy-under-lock.md), and the answer to that heartbeat carries the new drain order.
+
+## A terminating coordinator pod may count as ready
+
+If the Helm job is interrupted just after it has deleted a coordinator's pod, its repetition may delete a second one. The quorum is then lost for one restart, which delays new applications. This was not reproduced.
+
 ## Contradictions in the manual
 
 | Statements | Decision |
