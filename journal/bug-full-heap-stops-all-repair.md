@@ -14,3 +14,4 @@ after a loss was not repaired. It also repeated the partial scan every 250 ms, w
 **Tests.** `FullHeapRepairTest`. `FullHeapIT` shows that the partial scans fit in a real, full heap. The bug itself was shown only in the first test.
 
 **Cost.** The applications that fill the heap still wait for a deletion or a larger `-Xmx`. They are checked within 5 s of the deletion that lets them fit.
+`repairsTheLargestApplicationWithoutADeletion` is expected to fail.

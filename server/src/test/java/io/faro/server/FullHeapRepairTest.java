@@ -3,13 +3,17 @@ package io.faro.server;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.awaitility.Awaitility.await;
 
 import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.proto.HeartbeatResponse;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server starts with far more metadata than its heap budget, as 0.2.0 could leave it. */
 class FullHeapRepairTest extends ClusterFixture {
@@ -65,6 +69,33 @@ class FullHeapRepairTest extends ClusterFixture {
         1, HeartbeatResponse.newBuilder().addEndedApplicationIds(MEDIUM_APPLICATION_ID));
 
     waitUntil(() -> reader.readAttempts().contains(1L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its groups are not listed; see journal/bug-full-heap-stops-all-repair.md",
+      withExceptions = AssertionError.class)
+  void repairsTheLargestApplicationWithoutADeletion() {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+    pushGroups(1, LARGE_APPLICATION_ID, 30);
+    pushGroups(2, LARGE_APPLICATION_ID, 30);
+    cluster.stop(1);
+    cluster.setMetadataBytes(METADATA_BYTES);
+    cluster.start(1);
+    TestClient smallReader = cluster.connect(3);
+    TestClient largeReader = cluster.connect(3, Principal.ofApplication(LARGE_APPLICATION_ID));
+
+    markDead(2);
+
+    waitUntil(() -> smallReader.readAttempts().contains(1L));
+    // The scans of a full heap repeat every 5 s.
+    assertThatCode(
+            () ->
+                await()
+                    .atMost(Duration.ofSeconds(10))
+                    .until(() -> !largeReader.readAttempts().isEmpty()))
+        .doesNotThrowAnyException();
   }
 
   private void pushGroups(int serverId, long applicationId, int groupCount) {
