@@ -17,8 +17,8 @@
 **Rejected.** Failing every adaptive plan whose shuffle has changed fails every rerun of a query with a random column. Comparing row counts does not suffice: a removed branch is not in
 the lineage, so it is never recomputed, and its new count is unknown. The jobs of `Dataset.rdd` have no execution id, so their plan cannot be inspected for a limit either.
 
-**What failed.** A tester (a model) found that `ORDER BY ... LIMIT 100000000` over 100 rows then ran out of memory, because a top-k sort allocates for its whole limit. Limits from 1,000,000 now get an
-ordinary sort. A join with an empty side also [reported the errors of its other side](bug-spark-empty-join-side.md).
+**What failed.** A tester (a model) found that `ORDER BY ... LIMIT 100000000` over 100 rows then ran out of memory, because a top-k sort allocates for its whole limit. Such a limit now gets an
+[ordinary sort](bug-spark-large-limit.md). A join with an empty side also [reported the errors of its other side](bug-spark-empty-join-side.md).
 
 **Tests.** `AdaptivePlanIT`. Its `keepsLimit` replaces an expected failure that lost only the first shuffle. The limit now has a shuffle of its own, so the test loses both, and no longer accepts an error.
 

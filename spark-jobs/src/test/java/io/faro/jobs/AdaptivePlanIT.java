@@ -317,6 +317,28 @@ class AdaptivePlanIT {
   }
 
   @Test
+  void keepsVeryLargeLimitOverASort() {
+    Gate marker = this.marker;
+    spark.runApplication(
+        (session, context) -> {
+          Dataset<Long> ids =
+              session
+                  .range(0, 1_000_010, 1, 2)
+                  .filter((FilterFunction<Long>) id -> id < 5 || marker.isOpen())
+                  .repartition(1)
+                  .sort(functions.desc("id"))
+                  .limit(1_000_000);
+          assertThat(ids.collectAsList()).containsExactly(4L, 3L, 2L, 1L, 0L);
+          assertThat(ids.queryExecution().executedPlan().toString()).contains("Filter true");
+          marker.open();
+          loseAllShuffles(context);
+          List<Long> newIds = ids.collectAsList();
+          assertThat(newIds.size()).isEqualTo(1_000_000);
+          assertThat(newIds.get(999_999)).isEqualTo(10);
+        });
+  }
+
+  @Test
   void failsPlanThatSkipsWrittenPartitionsWithoutTheDigest() {
     Gate marker = this.marker;
     spark.runApplication(

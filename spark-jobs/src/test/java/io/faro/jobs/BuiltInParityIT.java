@@ -4,24 +4,33 @@ import static io.faro.jobs.Datasets.assertComplete;
 import static io.faro.jobs.Datasets.createIntegers;
 import static io.faro.jobs.Datasets.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.SparkConf;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.rdd.ShuffledRDD;
 import org.apache.spark.serializer.KryoSerializer;
+import org.apache.spark.sql.Dataset;
+import org.apache.spark.sql.Encoders;
+import org.apache.spark.util.LongAccumulator;
 import org.junit.jupiter.api.Test;
 import scala.Tuple2;
 import scala.math.Ordering$;
@@ -46,6 +55,52 @@ class BuiltInParityIT {
                         .map(Tuple2::toString)
                         .collect())
                 .containsExactlyInAnyOrder("(0.0,4)", "(-0.0,6)"));
+  }
+
+  @Test
+  void deletesTheSpillFilesOfAFailedMap() {
+    spark.runApplication(
+        Map.of("spark.shuffle.spill.numElementsForceSpillThreshold", "100"),
+        (session, context) -> {
+          JavaPairRDD<Integer, Integer> counts =
+              createIntegers(context, 1000, 1)
+                  .mapToPair(
+                      id -> {
+                        if (id == 999) {
+                          throw new IllegalStateException("has spills: " + (countSpills() > 0));
+                        }
+                        return new Tuple2<>(id, 1);
+                      })
+                  .reduceByKey(Integer::sum, 1);
+          assertThatThrownBy(counts::count).hasMessageContaining("has spills: true");
+          assertThat(countSpills()).isZero();
+        });
+  }
+
+  private static long countSpills() throws IOException {
+    File directory = SparkEnv.get().blockManager().diskBlockManager().localDirs()[0];
+    try (Stream<Path> paths = Files.walk(directory.toPath())) {
+      return paths.filter(path -> path.getFileName().toString().startsWith("temp_")).count();
+    }
+  }
+
+  /** A sort that samples its input would also double the metrics of {@code observe}. */
+  @Test
+  void computesTheInputOfALargeLimitOnce() {
+    spark.runApplication(
+        (session, context) -> {
+          LongAccumulator rowCount = context.sc().longAccumulator();
+          JavaRDD<Integer> ids =
+              createIntegers(context, 100, 2)
+                  .map(
+                      id -> {
+                        rowCount.add(1);
+                        return id;
+                      });
+          Dataset<Integer> numbers = session.createDataset(ids.rdd(), Encoders.INT());
+          assertThat(numbers.sort("value").limit(1_000_000).collectAsList()).hasSize(100);
+          assertThat(rowCount.sum()).isEqualTo(100);
+        });
   }
 
   @Test

@@ -27,18 +27,11 @@ final class AdaptiveRules {
           "org.apache.spark.sql.catalyst.optimizer.EliminateLimits",
           "org.apache.spark.sql.catalyst.optimizer.OptimizeOneRowPlan");
 
-  /**
-   * A top-k sort allocates two references for each row of its limit, however few rows it has. A
-   * limit above this gets an ordinary sort, since no rule removes it any more.
-   */
-  private static final String MAX_TOP_K_ROW_COUNT = "1000000";
-
   private AdaptiveRules() {}
 
   /** Sets the default of every session, and installs the extension that restores it. */
   static void excludeInApplication(SparkConf conf) {
     conf.set(EXCLUDED_RULES_KEY, addRules(conf.get(EXCLUDED_RULES_KEY, "")));
-    conf.setIfMissing("spark.sql.execution.topKSortFallbackThreshold", MAX_TOP_K_ROW_COUNT);
     Set<String> extensions = splitNames(conf.get(EXTENSIONS_KEY, ""));
     extensions.add(EXTENSION_CLASS);
     conf.set(EXTENSIONS_KEY, String.join(",", extensions));

@@ -34,6 +34,8 @@ public final class SessionRules {
       extensions.injectRuntimeOptimizerRule(
           session ->
               restrictRule(new EmptyRelationRule(driver.getShuffleRegistry()), session, env));
+      extensions.injectRuntimeOptimizerRule(
+          session -> restrictRule(new LargeLimitRule(), session, env));
     }
   }
 

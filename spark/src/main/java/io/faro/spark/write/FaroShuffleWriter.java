@@ -105,6 +105,7 @@ public final class FaroShuffleWriter<K, V> extends ShuffleWriter<K, V> {
               Option.apply(partitioner),
               dependency.keyOrdering(),
               serializer);
+      context.addTaskCompletionListener((TaskCompletionListener) ignored -> sorter.stop());
       sorter.insertAll(records);
       // A reducer must get the same order if this map is recomputed in a fallback.
       SparkVersions.sortByHashCode(sorter);
