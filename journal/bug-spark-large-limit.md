@@ -11,5 +11,6 @@ selects no top-k sort. Adaptive execution rejects that plan if it adds a shuffle
 **Rejected.** Any other threshold only moves the difference to other limits.
 
 **Tests.** `BuiltInParityIT.computesTheInputOfALargeLimitOnce` and `AdaptivePlanIT.keepsVeryLargeLimitOverASort`. `sortsFewRowsUnderAVeryLargeLimit` is unchanged.
+For 28 queries on PySpark 4.1, the final plan had a top-k sort exactly if that of the built-in shuffle had one. On 3.5, three with an `OFFSET` had an ordinary sort instead.
 
 **Cost.** One more traversal of the plan at each adaptive optimization, not measured. A very large limit that Spark would not remove needs as much memory as with the built-in shuffle.

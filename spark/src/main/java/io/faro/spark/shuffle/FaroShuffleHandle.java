@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Spark serializes the handle anew for each stage attempt, and sends it to every task. */
 public final class FaroShuffleHandle extends BaseShuffleHandle<Object, Object, Object> {
-  private static final long serialVersionUID = 1L;
+  /** Increase it with each change of what a driver and its executors exchange. */
+  private static final long serialVersionUID = 2L;
 
   /** The driver's state of the shuffle. */
   public interface Owner {
