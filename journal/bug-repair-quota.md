@@ -24,6 +24,11 @@ has replaced a lost holder of some. If that holder's last report did not reach t
 a deletion of some attempts has covered. The leader takes the lower figure, so that no job fails. Only a comparison of the holders' block indexes would tell, after each such event and for every group.
 [The manual](../docs/operations.md#quota-and-full-disks) lists the cases. One is too high: after a restart, unreported copies look like the last writes before it, which every upgrade has.
 
+**An attempt to make that case too low** counted no bytes that a server first reports after a restart. It took one line and passed the expected failure. But on 200 simulated servers, a planned restart
+without any fault then lost the last shuffle's bytes: half of the usage. Every shuffle that is written during an upgrade would also count as repaired, and put its size in the log.
+And a new leader has no earlier report to compare, so the case would remain with a failover. The line was dropped, and `writesThatAServerDidNotReportBeforeItsRestartCount` fails with it.
+An exact figure needs the servers to save which bytes are copies, which was not built.
+
 **Tests.** `RepairQuotaTest`, `ByteOriginsTest` and `ApplicationsTest`, in which `copyOfARemovedServersBlocksCountsUnderANewLeader` was an expected failure.
 Its reports now have sizes for each shuffle, with the same expected figures. `copyOfAServerThatFailsTogetherWithTheLeaderCounts` and `surplusCopyDoesNotCountIfItsServerRestartsBeforeReportingIt` are expected to fail.
 

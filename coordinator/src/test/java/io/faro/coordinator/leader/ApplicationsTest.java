@@ -510,6 +510,16 @@ class ApplicationsTest {
   }
 
   @Test
+  void writesThatAServerDidNotReportBeforeItsRestartCount() {
+    server.terminate();
+    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
+    server.start();
+    cluster.runSeconds(3);
+
+    assertLease(450, 1_000);
+  }
+
+  @Test
   void newLeaderCountsNoCopyIfNoServerIsAbsent() {
     reportUsage(server, newWrites(900));
     reportUsage(cluster.servers.get(1), newCopies(450));
