@@ -35,4 +35,4 @@ Its reports now have sizes for each shuffle, with the same expected figures. `co
 **Cost.** Five additive fields. The leader keeps about 45 bytes for each pair of shuffle and server, for up to 10,000 shuffles of an application.
 After a loss, it rewrites the record of each affected application, at most once in a report interval. Each push takes a shared lock.
 On a busy machine, `control-plane --duration 80s` gave a registration p99 of 0.22, 0.38 and 0.81 s with this rule and 0.06, 0.10 and 0.47 s without it, against a target of 0.05 s; 0.2.0 had 0.013 s in one run.
-The coordinators took 0.87 to 1.08 cores against 0.95 to 1.01. So the rule may lengthen the tail, which I did not trace. Reusing unchanged reports' objects showed no gain (0.32 and 0.58 s).
+The coordinators took 0.87 to 1.08 cores against 0.95 to 1.01. [Later runs](cost-0.2.1.md#control-plane) confirmed a longer tail than that of 0.2.0. Reusing unchanged reports' objects showed no gain (0.32 and 0.58 s).

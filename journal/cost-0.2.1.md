@@ -70,6 +70,30 @@ The median `large` job takes 9% longer, at the same CPU time. The other shapes s
 
 At `e393d0d` that did not recur. `large` took 1.43, 1.38 and 1.49 s against 1.54, 1.45 and 1.43 s, at 3.9 server CPU-s/GB against 3.8 to 4.1, and 0.71 to 0.75 GB/s with the flush against 0.71 to 0.76.
 
+## Control plane
+
+`bin/faro-bench control-plane --duration 80s`, with seeds 1 to 4, alternately on 8 cores of their own. The machine's other cores were busy. Each version ran its own load,
+because only the reports of 0.2.1 have a size for each shuffle. No request failed, no id repeated, and no failover changed the cluster map.
+
+| | `5005d26` | `864c8a9` |
+|---|---|---|
+| Registration, p50, ms | 5.8, 6.3, 5.6, 11 | 6.0, 6.9, 13, 12 |
+| Registration, p99, s (target 0.05) | 0.018, 0.015, 0.019, 0.051 | 0.27, 0.61, 1.4, 1.8 |
+| ... during the rolling restart | 0.041, 0.042, 0.025, 0.48 | 0.11, 0.42, 0.88, 2.2 |
+| Coordinators' cores (target 1) | 0.86, 0.91, 0.82, 1.38 | 0.98, 1.07, 1.58, 1.52 |
+| ... during the rolling restart | 1.44, 1.42, 1.39, 1.88 | 1.63, 1.67, 2.25, 2.14 |
+| Failover, s (target 5) | 1.7, 2.6, 1.7, 2.9 | 2.5, 2.7, 4.9, 3.4 |
+
+The machine became slower between the two runs of the third pair, so the fourth was added. In the three comparable pairs, **the p99 is 15 to 40 times that of 0.2.0,** with 11 to 18% more CPU time.
+That misses our target, but no promise of the brief: registration is not on the path of a write, a read or a split.
+
+**The probable cause** is the [accounting for each shuffle](bug-repair-quota.md); no run here was without it. Garbage collection is not: in a further run with a p99 of 0.84 s, the leader's longest pause was 55 ms.
+Its allocations came in bursts 16 s apart, which is about the report interval. Servers that join together also report together, in both versions: a new server's offset is its id modulo the server count, which is 0.
+A build that spread those reports had a p99 of 0.70, 0.43 and 0.65 s on the slower machine, against 1.4 and 1.8 s. It misses the target too, and was not kept. Its leader had 247 MB left after a mixed collection.
+
+**The log.** This load has no repaired shuffle. A tester's extreme run with such shuffles grew the log by 220 KB/s, and was not repeated. By the code, an application's record has at most
+10,000 of them, about 120 KB, and is written at most once in a report interval. The 5,000 entries between two snapshots then take at most 600 MB.
+
 ## 100 servers
 
 `.ci/check-large-upgrade`, from `5005d26`, on 12 cores of a machine whose other cores were busy. The load has 50 applications and 1,250 file descriptors.

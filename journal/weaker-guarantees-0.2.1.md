@@ -1,6 +1,6 @@
 # Statements of 0.2.0 that 0.2.1 words more weakly
 
-No guarantee may be weaker than at `5005d26`, unless the old statement is impossible. A model read every change of `docs/` and the READMEs from `5005d26` to `1848d11`, and the journal file behind each.
+No guarantee may be weaker than at `5005d26`, unless the old statement is impossible. A model read every change of `docs/` and the READMEs from `5005d26` to `f390213`, and the journal file behind each.
 The verdicts come from reading. Ids such as P28 are those of the testers' list of promises. This supersedes the tables in the [first](changed-tests-0.2.1.md) and [second](changed-tests-0.2.1-part-2.md) check of the tests.
 
 ## The old statement is impossible
@@ -21,6 +21,7 @@ The verdicts come from reading. Ids such as P28 are those of the testers' list o
 | P30, P158 | Runs, connections and pending requests are also limited by the heap. | The old limits exceed any heap, for [runs](bug-metadata-heap.md), [requests](bug-session-memory.md) and [handshakes](bug-unauthenticated-connections.md). |
 | P147 | A server that is cut off from a working leader enforces no quota. | It cannot learn the usage, so it would [refuse an application that is below its quota](bug-outdated-quota-refusal.md). |
 | P78, P80 | A wave waits for every delayed `disk` read, and for a hung disk. | Otherwise [that read fails](bug-wait-report.md), or [the server cannot exit](bug-wave-with-hung-disk.md). |
+| P89 | A Spark driver and its executors need the same jar. | [An executor of 0.2.0 would give wrong answers](bug-spark-mixed-jars.md). |
 | P83, P170 | A rollback during a wave fails under a leader before 0.2.1, and an earlier chart does not check the server count. | The released code does that. [This version's leader does not](bug-rollback-during-wave.md). |
 | P97 | A drain is refused under a lock. | [A moved run](bug-drain-under-lock.md) would undo the flush that the lock confirms (P86). |
 | P166 | A missed rollback overrides `target-version`. | They are two orders for one start, and [the upgrade writes the same file](bug-boot-confirms-rejected-version.md). |
@@ -37,14 +38,16 @@ The verdicts come from reading. Ids such as P28 are those of the testers' list o
 
 | Promise | Miss | Attempt |
 |---|---|---|
-| P129 | A new job that contains no old result fails on an embedded shuffle. Some top-k sorts and large PySpark functions count as embedded. | [Three gave wrong answers](bug-spark-new-queries-after-change.md). |
+| P129 | A new job that contains no old result fails on an embedded shuffle. Some top-k sorts, large PySpark functions and PySpark counts count as embedded. | [Three gave wrong answers](bug-spark-new-queries-after-change.md). |
 | P129 | After a change, jobs fail if `takeSample` has read the shuffle. So does a DataFrame from `toDF` or `read.json`, even if its schema was inferred after the change. | Accepting all of them gave wrong answers, for [samples](bug-spark-take-sample.md) and [schemas](bug-spark-inferred-schema.md). |
 | P129 | A running map stage of another job fails when its cache is dropped. In 0.2.0 it ran again. | [None](bug-spark-dropped-cache-fails-job.md) |
 | P130 | Hash tables in another order, shared objects under Kryo and Python classes of a task count as changed. | [Kryo](bug-spark-false-changes.md), [Python](bug-spark-pickled-code.md) |
 | P118 | In two cases, a join with an empty side reports errors that the built-in shuffle skips. | [The other cases are fixed](bug-spark-empty-join-side.md). |
 | P124 | Without the digest, four lost executors can abort a stage with two inputs that have fallen back. | [Fixed with the digest](bug-spark-fallback-losses.md) |
 | P14, P15 | Writes wait over 5 s at a full buffer in a burst of reads, or after a rack's loss at a round trip of 0.8 s. | [Burst](bug-group-commit-share.md), [rack](bug-rack-loss-with-latency.md) |
-| P147, P148 | Usage is too low after some faults, and too high after a restart with unreported copies. | [The proof covers only rules on sizes](bug-repair-quota.md). |
+| P14, P21 | At a round trip above 250 ms to all servers, large writes wait far longer than 5 s, as in 0.2.0. | [None](bug-rack-loss-with-latency.md#the-send-limit) |
+| B9, P26 | Between long waves, a read can miss the proof of a loss, and gets `DataUnavailableException`. | [None](bug-loss-during-waves.md) |
+| P147, P148 | Usage is too low after some faults, and too high after a restart with unreported copies. | [One lowered the usage in a planned restart](bug-repair-quota.md). The proof there covers only rules on sizes. |
 | P49 | A server that has inherited more groups than its heap allows does not repair the largest applications. | [It repairs the others](bug-full-heap-stops-all-repair.md). 0.2.0 exited. |
 | P86 | `acquire` succeeds with a warning for a server that was already dead, which may be cut off and not flushed. | [Kept, so that a dead host can be rebooted](bug-acquire-without-flush.md). 0.2.0 gave no warning. |
 
