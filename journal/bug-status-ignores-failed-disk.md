@@ -17,7 +17,7 @@ A missing disk has no known groups, so the same mark exists once for the server,
 - A misplaced append alone marked a group too. A tester (a model) showed that the peers' own repair pushes are such appends, so one failed disk was counted for good (`RepairQueueTest.misplacedAppend...`).
 - That correction missed a misplaced copy on a server that was already dead, whose crash changes no map. Another tester (a model) got a clean status with 31 MB only on the failed disk. A misplaced append now counts while any other server is dead, so a failed disk can then stay counted without need.
 - A deletion starts no scan, so a deleted group stayed counted (seed 15001857). Scans now repeat every 5 s while bytes are hidden.
-- Checking marked groups periodically would read a bad sector again and again, and each failure starts a check on the whole fleet.
+- Checking marked groups periodically would read a bad sector again and again, and each failure starts a check on the whole fleet. Without it [data was lost](bug-repeated-read-error.md), so it is now done with a growing delay.
 
 **Tests.** `HiddenLastCopyTest`, with and without a restart of the server. It also replaces the disk under a lock, decommissions the server and upgrades the fleet while the disk stays dead.
 

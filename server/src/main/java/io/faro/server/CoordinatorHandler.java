@@ -130,7 +130,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     state.handlers.recordHeartbeatStart();
     RepairService.Progress progress = state.getRepairProgress();
     // Read before the loss count, which rises when hidden blocks return.
-    if (isDecommissioning() && state.store.mayHideBlocks()) {
+    if (isDecommissioning() && (state.store.mayHideBlocks() || progress.hiddenBytes() > 0)) {
       // Their size is unknown, and any amount keeps a decommission from finishing.
       progress = progress.addRecentBytes(1);
     }

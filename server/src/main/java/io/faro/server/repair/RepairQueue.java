@@ -192,6 +192,11 @@ final class RepairQueue {
     }
   }
 
+  /** Makes the groups of {@link #getHiddenBytes} pending again. */
+  void retryHiddenGroups() {
+    entries.values().stream().filter(entry -> entry.mayHaveLastCopy).forEach(this::markPending);
+  }
+
   /** Returns the next pass, whose group is not offered again before it is finished or released. */
   @Nullable Pass startPass() {
     if (runnableEntries.isEmpty()) {

@@ -42,6 +42,8 @@ public final class RepairService implements AutoCloseable {
   private static final Duration SCAN_DELAY = Duration.ofMillis(250);
   private static final Duration DELETION_CHECK_DELAY = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final long MIN_HIDDEN_RETRY_SECONDS = 10;
+  private static final long MAX_HIDDEN_RETRY_SECONDS = 300;
   private static final Duration MIN_WARNING_INTERVAL = Duration.ofMinutes(1);
 
   /** Stands for a process that its server id no longer names. Any member may take its blocks. */
@@ -104,6 +106,8 @@ public final class RepairService implements AutoCloseable {
   private boolean excluded;
   private boolean suspended;
   private boolean deletionCheckScheduled;
+  private boolean hiddenRetryScheduled;
+  private long hiddenRetrySeconds = MIN_HIDDEN_RETRY_SECONDS;
   private int runningPassCount;
   private boolean warningSuppressed;
   private boolean closed;
@@ -374,6 +378,26 @@ public final class RepairService implements AutoCloseable {
     }
   }
 
+  /**
+   * A disk that passes its probe starts no repair for a run that has failed a read before, although
+   * the error may have ended. The delay doubles, because a bad sector fails the disk at each retry.
+   */
+  private void scheduleHiddenRetry() {
+    if (!hiddenRetryScheduled) {
+      hiddenRetryScheduled = true;
+      loop.schedule(
+          Duration.ofSeconds(hiddenRetrySeconds),
+          () -> {
+            hiddenRetryScheduled = false;
+            if (progress.hiddenBytes > 0 && !closed && !store.mayHideBlocks()) {
+              hiddenRetrySeconds = Math.min(2 * hiddenRetrySeconds, MAX_HIDDEN_RETRY_SECONDS);
+              queue.retryHiddenGroups();
+              scanGroups();
+            }
+          });
+    }
+  }
+
   private Map<RepairQueue.Key, Boolean> takeMisplacedGroups() {
     synchronized (misplacedGroups) {
       Map<RepairQueue.Key, Boolean> keys = new LinkedHashMap<>(misplacedGroups);
@@ -431,6 +455,9 @@ public final class RepairService implements AutoCloseable {
             leaving);
     if (progress.hiddenBytes > 0) {
       scheduleDeletionCheck();
+      scheduleHiddenRetry();
+    } else if (progress.pendingBytes == 0) {
+      hiddenRetrySeconds = MIN_HIDDEN_RETRY_SECONDS;
     }
     boolean backlogFlipped = (previous.backlogBytes == 0) != (progress.backlogBytes == 0);
     if (backlogFlipped) {

@@ -154,6 +154,50 @@ class HiddenLastCopyTest extends SimulationTestBase {
   }
 
   @Test
+  void repairFinishesAfterRepeatedReadErrorsOnADiskThatPassesItsProbes() {
+    failReadsOfLastCopy();
+
+    survivor.getBadSector().mend();
+    cluster.waitUntilHealthy();
+
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
+  }
+
+  @Test
+  void decommissionWaitsForALastCopyThatFailsItsReads() {
+    failReadsOfLastCopy();
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(survivor.getName()).build();
+    for (int second = 0; second < 600; second++) {
+      assertThat(cluster.call(AdminMethods.DECOMMISSION_SERVER, request).getDecommissioned())
+          .isFalse();
+      cluster.scheduler.runFor(Duration.ofSeconds(1));
+    }
+    // Each retry fails the disk, and so has every server check its groups.
+    assertThat(cluster.getStatus(survivor).getRepairEpoch()).isLessThan(40);
+
+    survivor.getBadSector().mend();
+    cluster.pollUntilClear(
+        () -> cluster.getStatus(survivor).getDecommissioned() ? "" : "it still copies");
+
+    assertThat(cluster.listHolders(shuffle))
+        .filteredOn(server -> !server.equals(survivor))
+        .hasSize(2);
+  }
+
+  @Test
+  void removedServerWaitsForALastCopyThatFailsItsReads() {
+    failReadsOfLastCopy();
+    cluster.removeServer(survivor);
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+
+    survivor.getBadSector().mend();
+    cluster.waitUntil("the exit", survivor::isRemoved);
+
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
+  }
+
+  @Test
   void repairFinishesWhenTheShuffleIsDeleted() {
     hideLastCopy(Restart.NEVER);
 
@@ -187,6 +231,12 @@ class HiddenLastCopyTest extends SimulationTestBase {
     assertThat(cluster.getStatus(survivor).getRepairEpoch()).isPositive();
     assertThat(cluster.findHealthProblem(cluster.listServerStatuses())).isEmpty();
     assertThat(cluster.listHolders(shuffle)).hasSize(2);
+  }
+
+  private void failReadsOfLastCopy() {
+    survivor.getBadSector().activate();
+    otherHolder.erase(Duration.ofSeconds(1));
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
   }
 
   private void hideLastCopy(Restart restart) {
