@@ -20,3 +20,6 @@ Checking every push of an application of 0.1.0 after a removal was rejected as w
 
 **Cost.** A replacement leaves the topology hash unchanged. So for an application that is older than one, a single failed disk can stay counted until it is given up.
 A client of 0.1.0 still does not report a copy on a server that is neither a primary nor watched, as the guarantees say.
+
+**Open: under a leader before 0.2.1.** An independent tester (a model) showed on real processes that writes of a client of 0.2.0 to a replaced server then keep one copy, with a clean status.
+That leader lists no former members, so its map shows the replacement as a crash. No fix was tried. `EarlierLeaderTest.writeOfAnEarlierClientIsRepairedAfterAReplacement` is expected to fail.

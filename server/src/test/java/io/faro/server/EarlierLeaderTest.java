@@ -3,6 +3,7 @@ package io.faro.server;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.faro.transport.proto.DrainOrder;
 import io.faro.transport.proto.HeartbeatResponse;
@@ -10,7 +11,9 @@ import io.faro.transport.proto.ServerPhase;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,6 +80,23 @@ class EarlierLeaderTest extends ClusterFixture {
     waitUntil(() -> cluster.getStatus(1).coordinatorReachable());
 
     assertThat(coordinator.getRegistration(1).getIncarnation()).isEqualTo(successorIncarnation);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the earlier leader lists no former member; see journal/bug-copy-on-former-member.md",
+      withExceptions = ConditionTimeoutException.class)
+  void writeOfAnEarlierClientIsRepairedAfterAReplacement() {
+    cluster.startServers(2);
+    // The map shows a replacement only as a crash.
+    coordinator.raiseRepairEpoch(2);
+    waitUntil(() -> coordinator.isFullyReplicated(1));
+
+    // The other copy goes to the replaced process.
+    pushCopies(1, 1);
+
+    TestClient successor = cluster.connect(2);
+    await().atMost(Duration.ofSeconds(5)).until(() -> successor.readAttempts().contains(1L));
   }
 
   /** Returns the token that a start with the copy reports, after the server has taken a write. */
