@@ -8,6 +8,9 @@ That gave every such query a global sort, which first samples its input. Spark i
 **Fix.** The threshold keeps Spark's default. A runtime rule acts where `EliminateLimits` would, for limits from 1,000,000: it puts a filter that accepts all rows between the limit and the sort, so that the planner
 selects no top-k sort. Adaptive execution rejects that plan if it adds a shuffle, as it does Spark's own. The limit stays, so a recomputation with more rows is still limited.
 
+**Open.** A tester (a model) then exhausted the heap with a limit of 10^9 over one row, and in a write after `repartitionByRange`. The plan without the top-k sort has one more shuffle than Spark's, so it is rejected.
+The lower threshold had covered both. The fix stays, because doubled metrics are a wrong answer. `avoidsTopKSortOfOneRowUnderAVeryLargeLimit` is expected to fail.
+
 **Rejected.** Any other threshold only moves the difference to other limits.
 
 **Tests.** `BuiltInParityIT.computesTheInputOfALargeLimitOnce` and `AdaptivePlanIT.keepsVeryLargeLimitOverASort`. `sortsFewRowsUnderAVeryLargeLimit` is unchanged.

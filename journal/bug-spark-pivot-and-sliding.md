@@ -19,7 +19,7 @@ A tester (a model) then got wrong answers from two more methods:
 
 - Spark 4's `transpose` collects its rows in the analyzer. Its top-k sort was marked, but over one row the optimizer removes that sort. A `collect` of a physical plan that belongs to no query now counts as embedded (`PySparkIT.failsTransposeOfLostRows`).
   With a `spark.sql.execution.topKSortFallbackThreshold` below its row limit, it still kept the old rows on 4.1.2: it then takes them from a full sort, in jobs without a scope.
-  The rule now tests the type of the tasks' results instead of the scope, which covers `take` too and still excludes iterators.
+  The rule now tests the type of the tasks' results instead of the scope, which covers `take` too and still excludes iterators. As a tester (a model) found, `ANALYZE TABLE ... FOR COLUMNS` now counts as embedded too.
 - PySpark's [`sortByKey` of an empty RDD](bug-spark-sort-of-empty-rdd.md).
 
 **Tests.** `EmbeddedResultIT.failsPivotWhoseColumnsWereCollectedFromOtherRows`, `failsExactSampleWhoseThresholdsWereComputedFromOtherRecords`, and `check_sliding` of `PySparkIT`.

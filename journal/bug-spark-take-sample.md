@@ -7,7 +7,7 @@ Its recomputation had 20 rows, and the call returned all of them (P129).
 
 **Fix.** The jobs of `takeSample` mark their shuffles as [embedded](bug-spark-embedded-content-rule.md). Scala's have its scope, and PySpark's its call site.
 
-**Open.** While another thread runs an action, PySpark sets no call site. The two jobs then equal a user's `count` and `collect`, between which a change must be accepted (P129).
+**Open.** While another thread runs an action, PySpark sets no call site. A tester (a model) showed that it sets that of the outer function inside `foreachBatch` and `InheritableThread`. The two jobs then equal a user's `count` and `collect`, between which a change must be accepted (P129).
 No rule on jobs can satisfy both. `PySparkIT.failsTakeSampleWhileAnotherThreadRunsAnAction` is expected to fail.
 
 **Tests.** `PySparkIT.failsTakeSampleThatCountedLostRecords` and `EmbeddedResultIT.failsJobsAfterTakeSampleUnderAnotherCallSite`.

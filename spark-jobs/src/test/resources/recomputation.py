@@ -6,6 +6,7 @@ import random
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from fractions import Fraction
 from pathlib import Path
 from typing import Callable, Iterable, Iterator, TypeVar
@@ -253,6 +254,56 @@ def check_inferred_schema(context: SparkContext) -> None:
         lose_shuffle()
         assert_fails_as_nondeterministic(frame.collect)
         assert select_last_id(rows).map(lambda id: (id,)).toDF("id long").collect() == [(19,)]
+
+
+def check_take_under_another_call_site(context: SparkContext) -> None:
+    """A stream's thread has such a call site. The shuffle is lost after the first job of one take."""
+    rows, lose_shuffle = create_growing_rows(context, 5)
+    # partitionBy clears the call site, so this must follow it.
+    context._jsc.setCallSite("start at example.py:1")
+    # This take ends after one partition, and must not fail later ones as an unfinished iterator would.
+    rows.first()
+
+    def run_job_and_lose_shuffle(*arguments: object) -> list:
+        del context.runJob
+        result = context.runJob(*arguments)
+        lose_shuffle()
+        return result
+
+    context.runJob = run_job_and_lose_shuffle
+    assert_fails_as_nondeterministic(lambda: rows.take(21))
+    assert sorted(rows.keys().take(21)) == list(range(20))
+
+
+def check_concurrent_take(context: SparkContext) -> None:
+    """Another take recomputes the shuffle while the first job of one take has read its input."""
+    rows, lose_shuffle = create_growing_rows(context, 5)
+    gate_directory = Path(tempfile.mkdtemp(dir=".")).absolute()
+    with ThreadPoolExecutor(1) as executor:
+        take = executor.submit(wait_after_reading(rows, str(gate_directory)).take, 21)
+        try:
+            while not any(gate_directory.iterdir()) and not take.done():
+                time.sleep(0.01)
+            lose_shuffle()
+            rows.first()
+        finally:
+            (gate_directory / "open").touch()
+        assert_fails_as_nondeterministic(take.result)
+    assert sorted(rows.keys().take(21)) == list(range(20))
+
+
+def check_take_between_the_jobs_of_a_take(context: SparkContext) -> None:
+    rows, lose_shuffle = create_growing_rows(context, 5)
+
+    def run_job_and_another_take(*arguments: object) -> list:
+        del context.runJob
+        result = context.runJob(*arguments)
+        lose_shuffle()
+        rows.first()
+        return result
+
+    context.runJob = run_job_and_another_take
+    assert_fails_as_nondeterministic(lambda: rows.take(21))
 
 
 def check_take_sample(context: SparkContext) -> None:

@@ -317,6 +317,27 @@ class AdaptivePlanIT {
   }
 
   @Test
+  @ExpectedToFail("the sort that Spark removes needs another exchange, so the new plan is rejected")
+  void avoidsTopKSortOfOneRowUnderAVeryLargeLimit() {
+    spark.runApplication(
+        (session, context) -> {
+          JavaRDD<Integer> ids = createIntegers(context, 100, 2);
+          Dataset<Row> counts =
+              session
+                  .createDataset(ids.rdd(), Encoders.INT())
+                  .where("value = 7")
+                  .groupBy("value")
+                  .count()
+                  .sort("value")
+                  .limit(1_000_000);
+          assertThat(counts.collectAsList()).hasSize(1);
+          String plans = counts.queryExecution().executedPlan().toString();
+          assertThat(plans.substring(0, plans.indexOf("Initial Plan")))
+              .doesNotContain("TakeOrderedAndProject");
+        });
+  }
+
+  @Test
   void keepsVeryLargeLimitOverASort() {
     Gate marker = this.marker;
     spark.runApplication(

@@ -4,17 +4,22 @@ import static io.faro.jobs.Datasets.assertComplete;
 import static io.faro.jobs.Datasets.createIntegers;
 import static io.faro.jobs.Datasets.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.spark.FetchFailed;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.MapOutputTrackerMaster;
 import org.apache.spark.ShuffleStatus;
+import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.scheduler.MapStatus;
@@ -22,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /** One loss must cost one stage attempt. */
@@ -64,6 +70,40 @@ class LossSearchIT {
     environment.killServer(1);
     gate.open();
     job.join();
+  }
+
+  /** Each search waits 10 s for the servers, so serial ones end at least that far apart. */
+  @Test
+  @ExpectedToFail("one thread of the driver runs all searches")
+  void searchesTheLossesOfTwoJobsConcurrently() throws Exception {
+    Gate gate = this.gate;
+    CompletableFuture<?> application =
+        spark.submitApplication(
+            Map.of("spark.faro.read.timeout", "2s", "spark.stage.maxConsecutiveAttempts", "1"),
+            (session, context) -> {
+              List<JavaPairRDD<Integer, String>> inputs = new ArrayList<>();
+              for (int index = 0; index < 2; index++) {
+                // Each map writes to one partition, so a reader reports only one of them.
+                inputs.add(shuffle(createIntegers(context, 4, 4), 4));
+                inputs.get(index).count();
+              }
+              gate.pass();
+              List<JavaFutureAction<Long>> jobs =
+                  inputs.stream().map(input -> input.coalesce(1).countAsync()).toList();
+              while (jobs.stream().noneMatch(JavaFutureAction::isDone)) {
+                Thread.sleep(10);
+              }
+              for (JavaFutureAction<Long> job : jobs) {
+                assertThatThrownBy(() -> job.get(2, TimeUnit.SECONDS))
+                    .hasStackTraceContaining("maximum allowable number of times");
+              }
+            });
+    gate.awaitArrivals(1, application);
+    for (int index = 0; index < SparkEnvironment.SERVER_COUNT; index++) {
+      environment.killServer(index);
+    }
+    gate.open();
+    application.join();
   }
 
   @Test

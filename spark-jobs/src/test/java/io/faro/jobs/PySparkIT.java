@@ -64,6 +64,24 @@ class PySparkIT {
     runScript(python, environment, 0, "check_take_sample");
   }
 
+  @ParameterizedTest
+  @MethodSource("listPythons")
+  void failsTakeOfTwoContentsUnderAnotherCallSite(String python, SparkEnvironment environment)
+      throws Exception {
+    runScript(python, environment, 0, "check_take_under_another_call_site");
+  }
+
+  @Test
+  void failsTakeThatOverlapsAnotherOnNewContent(SparkEnvironment environment) throws Exception {
+    runScript(listPythons()[0], environment, 0, "check_concurrent_take");
+  }
+
+  @Test
+  @ExpectedToFail("the jobs equal those of a finished take, a loss, and a new take")
+  void failsTakeWhoseJobsSurroundAnother(SparkEnvironment environment) throws Exception {
+    runScript(listPythons()[0], environment, 0, "check_take_between_the_jobs_of_a_take");
+  }
+
   @Test
   @ExpectedToFail("without a call site, its jobs equal a plain count and a plain collect")
   void failsTakeSampleWhileAnotherThreadRunsAnAction(SparkEnvironment environment)

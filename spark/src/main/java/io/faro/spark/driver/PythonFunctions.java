@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.apache.spark.api.python.PythonBroadcast;
 import org.apache.spark.api.python.PythonFunction;
@@ -25,28 +26,35 @@ final class PythonFunctions {
 
   /** Also returns true if the function cannot be searched. */
   static boolean mayContainName(PythonRDD rdd, Pattern name) {
+    return searchName(rdd, name).orElse(true);
+  }
+
+  /** Returns whether the function contains {@code name}, or nothing if it cannot be searched. */
+  static Optional<Boolean> searchName(PythonRDD rdd, Pattern name) {
     PythonFunction function = SparkVersions.getField(rdd, "func", PythonFunction.class);
     StringBuilder pickle = new StringBuilder();
     SparkVersions.getSequence(function, "command", Byte.class)
         .forEach(value -> pickle.append((char) value.byteValue()));
     if (pickle.length() > MAX_BROADCAST_PICKLE_BYTES || pickle.indexOf("_from_id") < 0) {
-      return name.matcher(pickle).find();
+      return Optional.of(name.matcher(pickle).find());
+    }
+    if (rdd.context().env().serializerManager().encryptionEnabled()) {
+      return Optional.empty();
     }
     // PySpark broadcasts a function above 1 MiB, after all variables that the function uses.
-    return rdd.context().env().serializerManager().encryptionEnabled()
-        || function.broadcastVars().stream()
-            .max(Comparator.comparingLong(Broadcast::id))
-            .map(broadcast -> mayContainName(broadcast, name))
-            .orElse(true);
+    return function.broadcastVars().stream()
+        .max(Comparator.comparingLong(Broadcast::id))
+        .flatMap(broadcast -> searchName(broadcast, name));
   }
 
-  private static boolean mayContainName(Broadcast<PythonBroadcast> broadcast, Pattern name) {
+  private static Optional<Boolean> searchName(Broadcast<PythonBroadcast> broadcast, Pattern name) {
     try (InputStream input = Files.newInputStream(Path.of(broadcast.value().path()))) {
       byte[] pickle = input.readNBytes(MAX_SEARCHED_BYTES);
       return input.read() >= 0
-          || name.matcher(new String(pickle, StandardCharsets.ISO_8859_1)).find();
+          ? Optional.empty()
+          : Optional.of(name.matcher(new String(pickle, StandardCharsets.ISO_8859_1)).find());
     } catch (IOException e) {
-      return true;
+      return Optional.empty();
     }
   }
 }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.IntSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
@@ -31,10 +32,15 @@ final class ResultSequences {
   private static final Pattern TAKE_CALL_SITE =
       Pattern.compile("(take|takeAsync|first|isEmpty|runJob) at ");
 
+  /** PySpark's {@code take} sets no call site, so its jobs can have any that their thread has. */
+  private static final Pattern PYTHON_TAKE_FUNCTION = Pattern.compile("RDD\\.take\\.<locals>");
+
   /** The jobs of one result, all of whose partitions must have the same version. */
   static final class Sequence {
     private @Nullable ContentChange deliveredVersion;
     private boolean lastJobDelivered;
+    private long lastJobStartNanos;
+    private long lastResultNanos;
 
     /** The versions of the other iterators to which the last job may belong. */
     private Set<ContentChange> ambiguousVersions = Set.of();
@@ -65,6 +71,7 @@ final class ResultSequences {
       checkVersion(version);
       deliveredVersion = version;
       lastJobDelivered = true;
+      lastResultNanos = System.nanoTime();
     }
   }
 
@@ -80,10 +87,14 @@ final class ResultSequences {
     if (range.getCount() > lastPartition) {
       return new Sequence();
     }
-    boolean isTake = TAKE_CALL_SITE.matcher(stage.name()).lookingAt();
+    Optional<Boolean> isPythonTake =
+        stage.rdd() instanceof PythonRDD python
+            ? PythonFunctions.searchName(python, PYTHON_TAKE_FUNCTION)
+            : Optional.of(false);
+    boolean isTake = isPythonTake.orElse(false) || TAKE_CALL_SITE.matcher(stage.name()).lookingAt();
     // PySpark's take creates a new RDD for each job.
     RDD<?> rdd =
-        isTake && stage.rdd() instanceof PythonRDD python
+        (isTake || isPythonTake.isEmpty()) && stage.rdd() instanceof PythonRDD python
             ? SparkVersions.getSequence(python, "dependencies", Dependency.class).get(0).rdd()
             : stage.rdd();
     Map<Cursor, Deque<Sequence>> sequences =
@@ -109,6 +120,7 @@ final class ResultSequences {
       Deque<Sequence> waiting =
           sequences.computeIfAbsent(
               new Cursor(nextPartition, ascending, isTake), ignored -> new ArrayDeque<>());
+      sequence.lastJobStartNanos = System.nanoTime();
       waiting.push(sequence);
       if (waiting.size() > MAX_SEQUENCES_PER_CURSOR) {
         waiting.removeLast();
@@ -131,7 +143,10 @@ final class ResultSequences {
     newest.lastJobDelivered = false;
     newest.ambiguousVersions =
         waiting.stream()
-            .filter(other -> other.lastJobDelivered && !cursor.isTake())
+            .filter(other -> other.lastJobDelivered)
+            // A take does not pause, so only one that has overlapped the newest can still run.
+            .filter(
+                other -> !cursor.isTake() || other.lastResultNanos - newest.lastJobStartNanos > 0)
             .map(other -> Objects.requireNonNull(other.deliveredVersion))
             .collect(Collectors.toSet());
     return newest;
