@@ -13,6 +13,7 @@ The second tester also passed the check with an executable that outlasts the loc
 The third tester showed that this comparison missed erased disks, which are healthy. The status now has each server's last replacement (`runFailsForErasedOnlyCopiesAlthoughItsLockHasExpired`).
 A leader of 0.2.0 shows only that a start was not clean, so there `run` also stops after a harmless kill while an application has `disk` durability.
 A fourth tester, a model, passed the check with erased disks at other paths, and the admission with a drained server that still served reads. The check no longer compares the paths of an erased server, and every takeover of a live server waits.
+A fifth showed that it then also waited for a delayed read of its own stopped server, until the read failed. It now ignores such reads while a server of the lock is down.
 
 **Test.** `MaintenanceLocksTest.releaseFailsOnlyForADiskThatWorkedBeforeTheLock`, and the tests after it.
 

@@ -285,9 +285,14 @@ public final class MaintenanceLocks {
                 .anyMatch(
                     server ->
                         membership.isLive(server) || membership.findDrainTarget(server) == null);
-    return lock.getAbandoned() && mayServe
-        ? admission.findFleetObstacle(servers).or(applications::findEndangeredRead)
-        : Optional.empty();
+    if (!lock.getAbandoned() || !mayServe) {
+      return Optional.empty();
+    }
+    // A delayed read may be waiting for a stopped server of this lock, which only the run restarts.
+    boolean allLive = servers.stream().allMatch(membership::isLive);
+    return admission
+        .findFleetObstacle(servers)
+        .or(() -> allLive ? applications.findEndangeredRead() : Optional.empty());
   }
 
   private void renewLock(LockRecord lock, List<ServerRecord> servers, long ttlMillis) {

@@ -157,6 +157,23 @@ class MaintenanceLocksTest {
   }
 
   @Test
+  void nextRunDoesNotWaitForAReadOfItsOwnStoppedServer() {
+    long applicationId =
+        cluster.registerApplication(
+            RegisterApplicationRequest.newBuilder().setRequestId("r").setDiskDurability(true));
+    AcquireLockRequest.Builder request =
+        AcquireLockRequest.newBuilder().addServers("s1").addServers("s21").setDrainRestarted(true);
+    acquire(request.setOwnerId(1));
+    cluster.runSeconds(2);
+    server.terminate();
+    abandonLocks(1);
+    cluster.servers.get(4).inventory = UpgradeTest.newDelayedReadReport(applicationId, 30_000);
+    cluster.runSeconds(30);
+
+    assertThat(acquire(request.setOwnerId(2)).getWaitingReason()).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail("A dead server that is only cut off looks like a host that needs a reboot")
   void deadServerThatStillRunsIsNotReportedAsDrained() {
     server.silent = true;

@@ -355,7 +355,7 @@ class UpgradeTest {
         .hasMessageContaining("target version '../2' must match");
   }
 
-  private static Inventory newDelayedReadReport(long applicationId, long remainingMillis) {
+  static Inventory newDelayedReadReport(long applicationId, long remainingMillis) {
     return Inventory.newBuilder()
         .addApplications(
             ApplicationUsage.newBuilder()
