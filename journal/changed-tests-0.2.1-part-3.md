@@ -15,4 +15,7 @@ Tests that were only added or refactored are omitted.
 | `ReadProgressTest` | as strict | It reads another block. |
 | `AdaptivePlanIT.keepsJoinWithAnEmptySide` | **weaker** | It runs with the rule excluded. By default, that rerun [now fails with an error](bug-spark-empty-join-side.md), as the price of skipping the other side. |
 | Four tests of `f609a80` | **weaker** | They expected a new query on a changed, embedded shuffle to succeed, and now require the error. The mechanism that accepted such queries gave wrong answers. |
+| `MaintenanceIT.runFailsForALostDiskAlthoughItsLockHasExpired` | same limits and assertion | It now names its only server. Other tests cover a run without names. |
+| `RackLossWithSmallPushesTest`; the later changes of `CreditTest`, `RequestTest`, `HiddenLastCopyTest`, `BufferHandoffTest` and the `hung-disks` fault | as strict or stricter | They restore what the rows above had lost. The two credit tests pause the storage's ticks, so they have no limit in real time. |
+| `PySparkIT`, sort of an RDD that was empty | **weaker requirement** | The expected failure demanded sorted rows, and never passed. It now demands the error. |
 | `.ci/check-large-upgrade` | stricter, but not as strict as the promise alone | It needs [a second run without the pause](cost-0.2.1.md#100-servers). |
