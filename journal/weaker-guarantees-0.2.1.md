@@ -51,6 +51,8 @@ The verdicts come from reading. Ids such as P28 are those of the testers' list o
 | P49 | A server that has inherited more groups than its heap allows does not repair the largest applications. | [It repairs the others](bug-full-heap-stops-all-repair.md). 0.2.0 exited. |
 | P86 | `acquire` succeeds with a warning for a server that was already dead, which may be cut off and not flushed. | [Kept, so that a dead host can be rebooted](bug-acquire-without-flush.md). 0.2.0 gave no warning. |
 
+Bugs that testers found after `f390213` are not in this table. They are in the README's [known issues](../README.md#known-issues).
+
 `storage.md` had dropped the third of a disk's bandwidth that a backlog of reads leaves to disk acknowledgements. That [holds since the fix](bug-group-commit-share.md), and is stated again.
 
 The other changes promise more, or describe a case on which 0.2.0 was silent. Among them are the waits of a new server for its id and of a removed node for its exit, and the refusal of an ambiguous engine id.
