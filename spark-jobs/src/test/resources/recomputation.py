@@ -2,6 +2,7 @@
 
 import collections
 import dataclasses
+import os
 import random
 import sys
 import tempfile
@@ -263,6 +264,20 @@ def check_take_under_another_call_site(context: SparkContext) -> None:
     context._jsc.setCallSite("start at example.py:1")
     # This take ends after one partition, and must not fail later ones as an unfinished iterator would.
     rows.first()
+    assert_take_fails_after_loss(context, rows, lose_shuffle)
+
+
+def check_take_after_lookup(context: SparkContext) -> None:
+    """A lookup of the last partition is not the first job of a descending sequence."""
+    rows, lose_shuffle = create_growing_rows(context, 5)
+    # lookup hashes its key in the driver, and requires the variable that spark-submit sets.
+    os.environ["PYTHONHASHSEED"] = "0"
+    assert rows.lookup(1) == [1]
+    assert_take_fails_after_loss(context, rows, lose_shuffle)
+
+
+def assert_take_fails_after_loss(context: SparkContext, rows: RDD, lose_shuffle: Callable[[], None]) -> None:
+    """Calls lose_shuffle after the first job of one take."""
 
     def run_job_and_lose_shuffle(*arguments: object) -> list:
         del context.runJob

@@ -7,6 +7,7 @@ import static io.faro.jobs.RandomData.NONDETERMINISM_ERROR;
 import static io.faro.jobs.RandomData.assertAllIds;
 import static io.faro.jobs.RandomData.assertAllIdsAfterRerun;
 import static io.faro.jobs.RandomData.assertGroupSizes;
+import static io.faro.jobs.RandomData.assignRandomKeys;
 import static io.faro.jobs.RandomData.createRandomRows;
 import static io.faro.jobs.RandomData.joinGroupSizes;
 import static io.faro.jobs.RandomData.partitionRandomly;
@@ -131,6 +132,25 @@ class LineageRollbackIT {
           List<Integer> rerun = new ArrayList<>();
           ids.toLocalIterator().forEachRemaining(rerun::add);
           assertAllIds(rerun);
+        });
+  }
+
+  @Test
+  void failsIteratorAlthoughLookupsHaveReadItsNextPartitions() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        1,
+        (session, context) -> {
+          JavaPairRDD<Integer, Integer> pairs =
+              assignRandomKeys(createIntegers(context, ID_COUNT, 2));
+          Iterator<Tuple2<Integer, Integer>> iterator = pairs.toLocalIterator();
+          iterator.next();
+          for (int key = 1; key < 4; key++) {
+            assertThat(pairs.lookup(key)).isNotEmpty();
+          }
+          gate.pass();
+          assertThatThrownBy(() -> iterator.forEachRemaining(pair -> {}))
+              .hasMessageContaining("is nondeterministic");
         });
   }
 

@@ -71,6 +71,13 @@ class PySparkIT {
     runScript(python, environment, 0, "check_take_under_another_call_site");
   }
 
+  @ParameterizedTest
+  @MethodSource("listPythons")
+  void failsTakeOfTwoContentsAfterALookup(String python, SparkEnvironment environment)
+      throws Exception {
+    runScript(python, environment, 0, "check_take_after_lookup");
+  }
+
   @Test
   void failsTakeThatOverlapsAnotherOnNewContent(SparkEnvironment environment) throws Exception {
     runScript(listPythons()[0], environment, 0, "check_concurrent_take");

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.SparkException;
+import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -40,6 +41,11 @@ final class RandomData {
 
   /** Gives each of four partitions a fixed number of random ids. */
   static JavaRDD<Integer> partitionRandomly(JavaRDD<Integer> ids) {
+    return assignRandomKeys(ids).values();
+  }
+
+  /** Shuffles {@code ids} into 4 partitions, each of which has its index as the key. */
+  static JavaPairRDD<Integer, Integer> assignRandomKeys(JavaRDD<Integer> ids) {
     return ids.mapPartitionsToPair(
             input -> {
               List<Tuple2<Integer, Integer>> pairs = new ArrayList<>();
@@ -47,8 +53,7 @@ final class RandomData {
                   .forEachRemaining(id -> pairs.add(new Tuple2<>(pairs.size() % 4, id)));
               return pairs.iterator();
             })
-        .partitionBy(new HashPartitioner(4))
-        .values();
+        .partitionBy(new HashPartitioner(4));
   }
 
   static Iterator<Integer> reorderRandomly(Iterator<Integer> input) {

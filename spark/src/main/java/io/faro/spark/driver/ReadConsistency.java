@@ -137,7 +137,8 @@ final class ReadConsistency {
           .ifPresent(output -> output.getContent().discardStaleOutputs(version));
     } else {
       if (state.sequence == null) {
-        ResultSequences.Sequence sequence = sequences.addJob((ResultStage) stage);
+        ResultSequences.Sequence sequence =
+            sequences.addJob((ResultStage) stage, findProperties(stage));
         state.sequence = sequence;
         Set<Integer> shuffleIds = lineage.getShuffleIds();
         EmptyCountListener.attachToCount(

@@ -9,6 +9,7 @@ import java.util.IntSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.regex.Pattern;
@@ -34,6 +35,8 @@ final class ResultSequences {
 
   /** PySpark's {@code take} sets no call site, so its jobs can have any that their thread has. */
   private static final Pattern PYTHON_TAKE_FUNCTION = Pattern.compile("RDD\\.take\\.<locals>");
+
+  private static final Pattern PYTHON_LOOKUP_FUNCTION = Pattern.compile("RDD\\.lookup\\.<locals>");
 
   /** The jobs of one result, all of whose partitions must have the same version. */
   static final class Sequence {
@@ -81,10 +84,10 @@ final class ResultSequences {
   private final Map<RDD<?>, Map<Cursor, Deque<Sequence>>> sequencesByRdd = new WeakHashMap<>();
 
   /** Returns the sequence that the job of a new {@code stage} starts or continues. */
-  Sequence addJob(ResultStage stage) {
+  Sequence addJob(ResultStage stage, Properties properties) {
     IntSummaryStatistics range = Arrays.stream(stage.partitions()).summaryStatistics();
     int lastPartition = stage.rdd().getNumPartitions() - 1;
-    if (range.getCount() > lastPartition) {
+    if (range.getCount() > lastPartition || isLookup(stage, properties)) {
       return new Sequence();
     }
     Optional<Boolean> isPythonTake =
@@ -127,6 +130,13 @@ final class ResultSequences {
       }
     }
     return sequence;
+  }
+
+  /** A {@code lookup} is one job on one partition, and must not move another result's cursor. */
+  private static boolean isLookup(ResultStage stage, Properties properties) {
+    return stage.rdd() instanceof PythonRDD python
+        ? PythonFunctions.searchName(python, PYTHON_LOOKUP_FUNCTION).orElse(false)
+        : properties.getProperty("spark.rdd.scope", "").contains("\"name\":\"lookup\"");
   }
 
   /** A job does not identify its iterator, so it must match all that wait at {@code cursor}. */

@@ -1,0 +1,11 @@
+# A `lookup` hid the change from an iterator or `take`
+
+**Found.** An independent tester, a model, on real processes of `9e0135d`: in one thread, after a loss in a nondeterministic shuffle, `toLocalIterator` returned 391 rows with 350 distinct ids of 400, without an error (P129). PySpark's `take` did the same after one finished `lookup`.
+
+**Cause.** A `lookup` is a job on one partition, which looked like the next job of a waiting iterator, or like the first of a `tail`. It moved or ended the sequence against which the real next job should have been compared.
+
+**Fix.** A job with the scope of `lookup`, or in PySpark its function, belongs to no other sequence. A program's own `runJob` on single partitions of the same RDD cannot be told from an iterator's job; by reading, it can have the same effect.
+
+**Test.** `LineageRollbackIT.failsIteratorAlthoughLookupsHaveReadItsNextPartitions` and `PySparkIT.failsTakeOfTwoContentsAfterALookup`. Both fail without the fix.
+
+**Cost.** One more search of a PySpark function, for jobs that omit partitions.
