@@ -9,7 +9,8 @@ Afterwards every block was readable, but none was copied. `decommission --wait` 
 **Fix.** A decommission does not finish while bytes are hidden. Hidden groups are checked again whenever no disk hides blocks, after a delay that doubles from 10 s to 5 minutes.
 Only groups whose other copy may be lost are retried, so a bad sector alone still starts no endless repair.
 
-A removed server needed no change, because it checks all groups again after each failure of a disk.
+We thought that a removed server needed no change, because it checks all groups again after each failure of a disk. A second tester (a model) forced the removal between two retries of a decommission,
+and the server exited without its readable last copies. It now retries them at once, and does not count its copy as finished while bytes are hidden (`serverThatIsRemovedBetweenTwoRetries...`, which failed before).
 
 **Tests.** `HiddenLastCopyTest.decommissionWaitsForALastCopyThatFailsItsReads` and `repairFinishesAfterRepeatedReadErrors...` failed before. `removedServerWaitsFor...` passed before too.
 

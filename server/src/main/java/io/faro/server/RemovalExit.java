@@ -47,6 +47,10 @@ final class RemovalExit {
     checkedLossCount = state.storeEvents.getReportedLossCount();
     // A target of the copies so far may have failed since this server's last map.
     awaitsMap = state.getRepairProgress().leaving();
+    if (state.getRepairProgress().hiddenBytes() > 0) {
+      // The next periodic retry of these groups may be later than STALL_TIMEOUT.
+      recheckStart = state.repair.recheckGroups();
+    }
     drain.setExitBlocked(true);
     drain.requestExit();
     pollProgress();
@@ -61,7 +65,7 @@ final class RemovalExit {
     } else if ((mapCurrent && state.getClusterMap().getMembers().isEmpty()) || isStalled()) {
       LOG.error(
           "No member has taken the blocks of up to {} bytes{}. Start this server again to retry, before you erase its data directories",
-          state.getRepairProgress().pendingBytes(),
+          state.getRepairProgress().getUnderReplicatedBytes(),
           state.store.mayHideBlocks() ? ", nor those on its unavailable disks" : "");
       drain.setExitBlocked(false);
     } else {
@@ -84,6 +88,7 @@ final class RemovalExit {
     return !awaitsMap
         && recheckStart.isDone()
         && state.getRepairProgress().clusterMap().getVersion() == state.getClusterMap().getVersion()
+        && state.getRepairProgress().getUnderReplicatedBytes() == 0
         && state.isEvacuated();
   }
 

@@ -198,6 +198,21 @@ class HiddenLastCopyTest extends SimulationTestBase {
   }
 
   @Test
+  void serverThatIsRemovedBetweenTwoRetriesOfItsDecommissionCopiesItsLastCopy() {
+    failReadsOfLastCopy();
+    cluster.call(
+        AdminMethods.DECOMMISSION_SERVER,
+        DecommissionServerRequest.newBuilder().setServer(survivor.getName()).build());
+    cluster.scheduler.runFor(Duration.ofSeconds(400));
+    survivor.getBadSector().mend();
+
+    cluster.removeServer(survivor);
+    cluster.waitUntil("the exit", survivor::isRemoved);
+
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
+  }
+
+  @Test
   void repairFinishesWhenTheShuffleIsDeleted() {
     hideLastCopy(Restart.NEVER);
 
