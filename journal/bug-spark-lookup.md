@@ -4,8 +4,8 @@
 
 **Cause.** A `lookup` is a job on one partition, which looked like the next job of a waiting iterator, or like the first of a `tail`. It moved or ended the sequence against which the real next job should have been compared.
 
-**Fix.** A job with the scope of `lookup`, or in PySpark its function, belongs to no other sequence. A program's own `runJob` on single partitions of the same RDD cannot be told from an iterator's job; by reading, it can have the same effect.
+**Fix.** A `lookup` belongs to no other sequence. `collectPartitions` and a program's own `runJob` had the same effect, so a job now continues only a sequence whose function is from the same class, and in PySpark also from `take` or not.
 
-**Test.** `LineageRollbackIT.failsIteratorAlthoughLookupsHaveReadItsNextPartitions` and `PySparkIT.failsTakeOfTwoContentsAfterALookup`. Both fail without the fix.
+**Test.** `LineageRollbackIT.failsIteratorAlthoughOtherJobsHaveReadItsNextPartitions` and `PySparkIT.failsTakeOfTwoContentsAfterALookup`. Both fail without the fix.
 
 **Cost.** One more search of a PySpark function, for jobs that omit partitions.

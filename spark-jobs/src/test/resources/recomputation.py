@@ -268,11 +268,12 @@ def check_take_under_another_call_site(context: SparkContext) -> None:
 
 
 def check_take_after_lookup(context: SparkContext) -> None:
-    """A lookup of the last partition is not the first job of a descending sequence."""
+    """A lookup or job of the last partition is not the first job of a descending sequence."""
     rows, lose_shuffle = create_growing_rows(context, 5)
     # lookup hashes its key in the driver, and requires the variable that spark-submit sets.
     os.environ["PYTHONHASHSEED"] = "0"
     assert rows.lookup(1) == [1]
+    assert sorted(context.runJob(rows, list, [1])) == [(1, 1), (3, 3)]
     assert_take_fails_after_loss(context, rows, lose_shuffle)
 
 

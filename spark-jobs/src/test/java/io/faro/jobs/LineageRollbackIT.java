@@ -136,7 +136,7 @@ class LineageRollbackIT {
   }
 
   @Test
-  void failsIteratorAlthoughLookupsHaveReadItsNextPartitions() throws Exception {
+  void failsIteratorAlthoughOtherJobsHaveReadItsNextPartitions() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(
         1,
@@ -147,6 +147,7 @@ class LineageRollbackIT {
           iterator.next();
           for (int key = 1; key < 4; key++) {
             assertThat(pairs.lookup(key)).isNotEmpty();
+            assertThat(pairs.collectPartitions(new int[] {key})[0]).isNotEmpty();
           }
           gate.pass();
           assertThatThrownBy(() -> iterator.forEachRemaining(pair -> {}))

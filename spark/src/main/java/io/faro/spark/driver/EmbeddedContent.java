@@ -1,7 +1,6 @@
 package io.faro.spark.driver;
 
 import io.faro.spark.compat.SparkVersions;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
@@ -11,7 +10,6 @@ import org.apache.spark.rdd.MapPartitionsRDD;
 import org.apache.spark.rdd.PartitionwiseSampledRDD;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ResultStage;
-import scala.Function1;
 import scala.Tuple2;
 import scala.Tuple3;
 
@@ -129,13 +127,8 @@ final class EmbeddedContent {
     if (rdd.getClass() != MapPartitionsRDD.class) {
       return false;
     }
-    Object wrapper = SparkVersions.getField(rdd, "f", Object.class);
-    return Arrays.stream(wrapper.getClass().getDeclaredFields())
-        .filter(field -> field.getType() == Function1.class)
-        .map(field -> SparkVersions.getField(wrapper, field.getName(), Object.class))
-        .anyMatch(
-            function ->
-                function != null && function.getClass().getName().startsWith(className + "$"));
+    return ScalaFunctions.listWrappedClassNames(SparkVersions.getField(rdd, "f", Object.class))
+        .anyMatch(name -> name.startsWith(className + "$"));
   }
 
   /** Without Spark SQL, no job has this property, and {@link SqlQuery} is never loaded. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,8 +79,15 @@ final class ResultSequences {
     }
   }
 
+  /**
+   * What all jobs of one sequence share, so that a job of another action does not continue it.
+   *
+   * @param declaringClasses the top-level classes that declare the job's function
+   */
+  private record Action(boolean isTake, boolean mayBePythonTake, List<String> declaringClasses) {}
+
   /** The partition at which the next job of a sequence starts. */
-  private record Cursor(int partition, boolean ascending, boolean isTake) {}
+  private record Cursor(int partition, boolean ascending, Action action) {}
 
   private final Map<RDD<?>, Map<Cursor, Deque<Sequence>>> sequencesByRdd = new WeakHashMap<>();
 
@@ -102,12 +110,19 @@ final class ResultSequences {
             : stage.rdd();
     Map<Cursor, Deque<Sequence>> sequences =
         sequencesByRdd.computeIfAbsent(rdd, ignored -> new HashMap<>());
-    Cursor descendingCursor = new Cursor(range.getMax(), false, isTake);
+    Action action =
+        new Action(
+            isTake,
+            isPythonTake.orElse(true),
+            ScalaFunctions.listWrappedClassNames(stage.func())
+                .map(name -> name.replaceFirst("\\$.*", ""))
+                .toList());
+    Cursor descendingCursor = new Cursor(range.getMax(), false, action);
     boolean ascending = true;
     Sequence sequence =
         range.getMin() == 0 && !sequences.containsKey(descendingCursor)
             ? new Sequence()
-            : continueSequence(sequences, new Cursor(range.getMin(), true, isTake));
+            : continueSequence(sequences, new Cursor(range.getMin(), true, action));
     if (sequence == null) {
       ascending = false;
       sequence =
@@ -122,7 +137,7 @@ final class ResultSequences {
     if (nextPartition >= 0 && nextPartition <= lastPartition) {
       Deque<Sequence> waiting =
           sequences.computeIfAbsent(
-              new Cursor(nextPartition, ascending, isTake), ignored -> new ArrayDeque<>());
+              new Cursor(nextPartition, ascending, action), ignored -> new ArrayDeque<>());
       sequence.lastJobStartNanos = System.nanoTime();
       waiting.push(sequence);
       if (waiting.size() > MAX_SEQUENCES_PER_CURSOR) {
@@ -132,7 +147,7 @@ final class ResultSequences {
     return sequence;
   }
 
-  /** A {@code lookup} is one job on one partition, and must not move another result's cursor. */
+  /** Each {@code lookup} is a whole result, although it reads one partition. */
   private static boolean isLookup(ResultStage stage, Properties properties) {
     return stage.rdd() instanceof PythonRDD python
         ? PythonFunctions.searchName(python, PYTHON_LOOKUP_FUNCTION).orElse(false)
@@ -156,7 +171,9 @@ final class ResultSequences {
             .filter(other -> other.lastJobDelivered)
             // A take does not pause, so only one that has overlapped the newest can still run.
             .filter(
-                other -> !cursor.isTake() || other.lastResultNanos - newest.lastJobStartNanos > 0)
+                other ->
+                    !cursor.action().isTake()
+                        || other.lastResultNanos - newest.lastJobStartNanos > 0)
             .map(other -> Objects.requireNonNull(other.deliveredVersion))
             .collect(Collectors.toSet());
     return newest;
