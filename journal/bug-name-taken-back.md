@@ -37,4 +37,4 @@ with a higher epoch. A rightful server sees the same if it ran an earlier versio
 **Cost.** A replacement at a new address waits for `dead-timeout`, for `restart-timeout` after a planned stop, or for `server remove --force`. The first save of the file costs one log entry. The address rule forgets a host after 48 later removals and replacements.
 
 **After `recover` from a backup that is older than the replacement,** the log lacks the takeover. A tester (a model) showed that the replaced host then gets its name back while its successor reboots.
-The successor copied its blocks to the members, and no read failed. The manual now lists this among the lost changes. No fix was tried.
+The successor copied its blocks to the members, and no read failed. The manual now lists this among the lost changes. No fix was tried; `SuccessionWithoutMapTest.replacedHostIsRefusedAfterARecoveryFromAnEarlierBackup` is expected to fail.

@@ -101,6 +101,19 @@ class SuccessionWithoutMapTest {
   }
 
   @Test
+  void replacedHostIsRefusedAfterARecoveryFromALaterBackup() {
+    checkRecovery(/* backupPrecedesReplacement= */ false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the recovered log lacks the replacement",
+      withExceptions = AssertionError.class)
+  void replacedHostIsRefusedAfterARecoveryFromAnEarlierBackup() {
+    checkRecovery(/* backupPrecedesReplacement= */ true);
+  }
+
+  @Test
   void replacedHostOfAnEarlierVersionIsRefusedAtItsAddress() {
     registerSuccessor(/* mapSaved= */ false);
 
@@ -115,6 +128,28 @@ class SuccessionWithoutMapTest {
     registerSuccessor(/* mapSaved= */ false);
 
     assertAccepted(newRequest(replaced.address));
+  }
+
+  private void checkRecovery(boolean backupPrecedesReplacement) {
+    StateSnapshot earlierBackup = cluster.log.getCommittedState();
+    registerSuccessor(/* mapSaved= */ true);
+    cluster.log.recoverFrom(
+        backupPrecedesReplacement ? earlierBackup : cluster.log.getCommittedState());
+    cluster.failOver();
+    cluster.runSeconds(15);
+    RegisterServerRequest successor =
+        newRequest(SUCCESSOR_ADDRESS)
+            .setIncarnation(9)
+            .setMapSaved(true)
+            .setConfirmedMapVersion(cluster.servers.get(0).clusterMap.getVersion())
+            .build();
+    cluster.call(leader -> leader.membership.registerServer(successor));
+    cluster.runSeconds(15);
+
+    assertRefused(
+        newRequest(replaced.address)
+            .setMapSaved(true)
+            .setConfirmedMapVersion(replaced.clusterMap.getVersion()));
   }
 
   /** Registers a process with empty directories, which then stays silent until it is dead. */
