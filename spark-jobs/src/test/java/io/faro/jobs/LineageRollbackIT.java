@@ -156,6 +156,25 @@ class LineageRollbackIT {
   }
 
   @Test
+  void failsTakeAsyncThatHasDeliveredOtherRecords() throws Exception {
+    Gate gate = this.gate;
+    eraseServersDuring(
+        1,
+        (session, context) -> {
+          JavaRDD<Integer> ids =
+              waitAfterReading(partitionRandomly(createIntegers(context, ID_COUNT, 2)), gate);
+          try {
+            assertThatThrownBy(() -> ids.takeAsync(2 * ID_COUNT).get())
+                .hasStackTraceContaining("is nondeterministic");
+            assertAllIds(ids.takeAsync(2 * ID_COUNT).get());
+          } finally {
+            // Spark 3.5 leaves the call site of takeAsync on this thread, which later tests use.
+            context.clearCallSite();
+          }
+        });
+  }
+
+  @Test
   void failsTheOlderOfTwoIteratorsAtTheSamePartition() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(

@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.spark.Dependency;
 import org.apache.spark.api.python.PythonRDD;
+import org.apache.spark.rdd.AsyncRDDActions;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.ResultStage;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +32,7 @@ final class ResultSequences {
   private static final int MAX_SEQUENCES_PER_CURSOR = 1024;
 
   /** The call sites of the actions that, unlike an iterator, never pause between their jobs. */
-  private static final Pattern TAKE_CALL_SITE =
-      Pattern.compile("(take|takeAsync|first|isEmpty|runJob) at ");
+  private static final Pattern TAKE_CALL_SITE = Pattern.compile("(take|first|isEmpty|runJob) at ");
 
   /** PySpark's {@code take} sets no call site, so its jobs can have any that their thread has. */
   private static final Pattern PYTHON_TAKE_FUNCTION = Pattern.compile("RDD\\.take\\.<locals>");
@@ -102,7 +102,15 @@ final class ResultSequences {
         stage.rdd() instanceof PythonRDD python
             ? PythonFunctions.searchName(python, PYTHON_TAKE_FUNCTION)
             : Optional.of(false);
-    boolean isTake = isPythonTake.orElse(false) || TAKE_CALL_SITE.matcher(stage.name()).lookingAt();
+    List<String> declaringClasses =
+        ScalaFunctions.listWrappedClassNames(stage.func())
+            .map(name -> name.replaceFirst("\\$.*", ""))
+            .toList();
+    boolean isTake =
+        isPythonTake.orElse(false)
+            // The later jobs of takeAsync can have the call site of a thread pool.
+            || declaringClasses.contains(AsyncRDDActions.class.getName())
+            || TAKE_CALL_SITE.matcher(stage.name()).lookingAt();
     // PySpark's take creates a new RDD for each job.
     RDD<?> rdd =
         (isTake || isPythonTake.isEmpty()) && stage.rdd() instanceof PythonRDD python
@@ -110,13 +118,7 @@ final class ResultSequences {
             : stage.rdd();
     Map<Cursor, Deque<Sequence>> sequences =
         sequencesByRdd.computeIfAbsent(rdd, ignored -> new HashMap<>());
-    Action action =
-        new Action(
-            isTake,
-            isPythonTake.orElse(true),
-            ScalaFunctions.listWrappedClassNames(stage.func())
-                .map(name -> name.replaceFirst("\\$.*", ""))
-                .toList());
+    Action action = new Action(isTake, isPythonTake.orElse(true), declaringClasses);
     Cursor descendingCursor = new Cursor(range.getMax(), false, action);
     boolean ascending = true;
     Sequence sequence =
