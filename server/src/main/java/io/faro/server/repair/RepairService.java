@@ -389,7 +389,7 @@ public final class RepairService implements AutoCloseable {
           Duration.ofSeconds(hiddenRetrySeconds),
           () -> {
             hiddenRetryScheduled = false;
-            if (progress.hiddenBytes > 0 && !closed && !store.mayHideBlocks()) {
+            if (progress.hiddenBytes > 0 && !closed) {
               hiddenRetrySeconds = Math.min(2 * hiddenRetrySeconds, MAX_HIDDEN_RETRY_SECONDS);
               queue.retryHiddenGroups();
               scanGroups();

@@ -11,6 +11,7 @@ import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.DiskRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ResumeUpgradeRequest;
+import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.UpgradeState;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status while a failed disk has a block whose other copy is lost. */
 class HiddenLastCopyTest extends SimulationTestBase {
@@ -161,6 +163,34 @@ class HiddenLastCopyTest extends SimulationTestBase {
     cluster.waitUntilHealthy();
 
     assertThat(cluster.listHolders(shuffle)).hasSize(2);
+  }
+
+  @Test
+  void lastCopyIsRetriedAfterReadErrorsAlthoughAnotherDiskIsMissing() {
+    survivor.getDisks().setCondition(SPARE_DIRECTORY, Condition.ALL_FAILS);
+    survivor.runAfterNextExit(survivor.getDisks().getSharedMemory()::clear);
+    restartSurvivor();
+    cluster.scheduler.runFor(Duration.ofSeconds(30));
+    failReadsOfLastCopy();
+
+    survivor.getBadSector().mend();
+    cluster.scheduler.runFor(Duration.ofMinutes(6));
+
+    assertThat(cluster.listHolders(shuffle)).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail("the byte that holds back the decommission also counts in the lock's exit check")
+  void serverWhoseDecommissionWaitsForABadSectorCanBeLocked() {
+    failReadsOfLastCopy();
+    cluster.call(
+        AdminMethods.DECOMMISSION_SERVER,
+        DecommissionServerRequest.newBuilder().setServer(survivor.getName()).build());
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+
+    cluster.acquireLock(survivor);
+
+    assertThat(cluster.getStatus(survivor).getPhase()).isEqualTo(ServerPhase.SERVER_PHASE_DRAINING);
   }
 
   @Test
