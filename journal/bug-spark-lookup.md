@@ -6,6 +6,8 @@
 
 **Fix.** A `lookup` belongs to no other sequence. `collectPartitions` and a program's own `runJob` had the same effect, so a job now continues only a sequence whose function is from the same class, and in PySpark also from `take` or not.
 
+The first pattern also matched a program's own `IndexedRDD.lookup`, whose `take` then went unchecked. Another tester, a model, found that.
+
 **Test.** `LineageRollbackIT.failsIteratorAlthoughOtherJobsHaveReadItsNextPartitions` and `PySparkIT.failsTakeOfTwoContentsAfterALookup`. Both fail without the fix.
 
 **Cost.** One more search of a PySpark function, for jobs that omit partitions.

@@ -276,6 +276,17 @@ def check_take_after_lookup(context: SparkContext) -> None:
     assert sorted(context.runJob(rows, list, [1])) == [(1, 1), (3, 3)]
     assert_take_fails_after_loss(context, rows, lose_shuffle)
 
+    rows, lose_shuffle = create_growing_rows(context, 5)
+    assert_take_fails_after_loss(context, IndexedRDD.lookup(rows), lose_shuffle)
+
+
+class IndexedRDD:
+    """The qualified name of its lambda ends with that of the lambda in PySpark's lookup."""
+
+    @staticmethod
+    def lookup(rows: RDD) -> RDD:
+        return rows.filter(lambda row: row[0] >= 0)
+
 
 def assert_take_fails_after_loss(context: SparkContext, rows: RDD, lose_shuffle: Callable[[], None]) -> None:
     """Calls lose_shuffle after the first job of one take."""

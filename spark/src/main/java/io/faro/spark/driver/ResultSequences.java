@@ -37,7 +37,9 @@ final class ResultSequences {
   /** PySpark's {@code take} sets no call site, so its jobs can have any that their thread has. */
   private static final Pattern PYTHON_TAKE_FUNCTION = Pattern.compile("RDD\\.take\\.<locals>");
 
-  private static final Pattern PYTHON_LOOKUP_FUNCTION = Pattern.compile("RDD\\.lookup\\.<locals>");
+  /** A false match would disable the check, so this excludes longer class names. */
+  private static final Pattern PYTHON_LOOKUP_FUNCTION =
+      Pattern.compile("(?<![\\w.])RDD\\.lookup\\.<locals>");
 
   /** The jobs of one result, all of whose partitions must have the same version. */
   static final class Sequence {
