@@ -37,4 +37,14 @@ and [the confirmation of both acknowledgements](bug-paused-writer.md). In the sl
 No slice among the slowest of that run went to a spare. We did not find out why the same 8 cores sufficed for seed 824101.
 
 **No fix was tried.** The guarantee excludes a client that is starved of CPU. The confirmation is the only step that could go, and without it a block can count as saved with one copy.
-These runs do not show that 0.2.1 keeps the limit in this scenario on 8 cores. None had an idle machine or more cores.
+These runs do not show that 0.2.1 keeps the limit in this scenario on 8 cores.
+
+## `split-storm` on 22 cores
+
+At `ca9aa3b`, three runs had 22 otherwise idle cores, while tests used the other 10. Two of the seeds are those that had failed. All exited with 0, and kept every group on 3 servers.
+
+| Seed | Load on the same cores | Longest redirect | In the warm-up |
+|---|---|---|---|
+| 824106 | None | 0.83 s | 2.1 s |
+| 824111 | None | 0.66 s | 1.6 s |
+| 824104 | `faro-bench upgrade` | 0.57 s | 3.2 s |
