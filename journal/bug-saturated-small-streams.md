@@ -8,7 +8,7 @@ searched again, and charged the time to `read.timeout`.
 **Fix.** The refusal carries a counter that rises while the queue advances. The client repeats the same request twice a second, and treats a change of the counter as progress.
 A queue that has stopped fails the request after `request-timeout`, as a queued request would.
 
-**Open.** At `9e0135d`, beside five other cases on 10 cores, one read failed after its `read.timeout` of 10 s with "no server has answered". Three runs that shared 4 cores did not repeat that, nor did six at earlier commits.
+**Open.** At `9e0135d`, beside five other cases on 10 cores, one read failed after its `read.timeout` of 10 s with "no server has answered". Three runs that shared 4 cores did not repeat that, nor did three at earlier commits.
 The cause is not traced, so there is no test that fails every time.
 
 **Tests.** `ReadQueueTest.waitsForAFullQueueThatAdvances` and `timesOutAtAFullQueueThatHasStopped`.

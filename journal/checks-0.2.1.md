@@ -28,14 +28,14 @@ Each row is one run on one machine with 32 cores, beside other tests unless it s
 | `ca9aa3b` | `.ci/check-compatibility` against `5d580b9` and `5005d26`, on 8 idle cores each | Both pass. |
 | `ca9aa3b` | `bin/faro demo` in a fresh clone | Passes. |
 
-After `9e0135d`, the product changed in the exit of a removed server, the retry of a last copy, and the grouping of Spark's jobs. The cases without Spark and the records were not repeated after that, and the controls of the Spark cases not after `a90c214`.
+After `9e0135d`, the product changed in the exit of a removed server, the retry of a last copy, and the grouping of Spark's jobs. The cases without Spark and the records were not repeated after that, nor were the controls of the Spark cases.
 
 | Case that fails | Exit code | Reason |
 |---|---|---|
 | `history/unread-corruption` | 1 | Corruption is found only by a read, and the other copy is lost first. It is a known issue. |
 | `history/loss-with-server-down` | 1 | A loss is not proved while a server is down. |
 | `coordinator/reboot-with-one-down` | 1 | The group prefers safety to electing a leader. |
-| `client/saturated-small-streams` | 1 | Once in ten runs. It is [a known issue](bug-saturated-small-streams.md). |
+| `client/saturated-small-streams` | 1 | Once in seven runs. It is [a known issue](bug-saturated-small-streams.md). |
 | `spark/empty-join-keeps-shuffle` | 1 | It assumes [the replaced deletion of shuffles](spark-promises-0.2.1.md). Its control fails too. |
 | `leads/spark-rollback-consumed-early` | 2 | It assumes the replaced tracking of reads. |
 | `scale/restart-after-out-of-memory` | 2 | [The limit on metadata](bug-metadata-heap.md) removed its trigger. |
