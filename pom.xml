@@ -35,7 +35,7 @@
   </modules>
 
   <properties>
-    <revision>0.2.1</revision>
+    <revision>0.3.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- The oldest supported Spark, which the plugin is compiled against. -->

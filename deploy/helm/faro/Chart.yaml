@@ -2,4 +2,4 @@ apiVersion: v2
 name: faro
 description: A push-based remote shuffle service with fast rolling upgrades.
 type: application
-version: 0.2.1
+version: 0.3.0

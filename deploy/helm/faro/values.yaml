@@ -1,4 +1,4 @@
-# Required: an image built from deploy/docker/Dockerfile, such as registry.example.com/faro:0.2.1.
+# Required: an image built from deploy/docker/Dockerfile, such as registry.example.com/faro:0.3.0.
 image: ""
 imagePullSecrets: []
 

@@ -1,6 +1,7 @@
 package io.faro.server;
 
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.Futures;
@@ -10,7 +11,6 @@ import io.faro.server.membership.MembershipCheck;
 import io.faro.server.membership.SuspectProbe;
 import io.faro.server.metrics.Counter;
 import io.faro.server.repair.RepairService;
-import io.faro.storage.BlockStore;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.StorageStatistics;
 import io.faro.transport.ProtoConversions;
@@ -50,6 +50,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   /** The peers that stood by are known only from the first heartbeat's cluster map. */
   private boolean standbyReleaseDue;
 
+  private CompletableFuture<Void> levelWrite = CompletableFuture.completedFuture(null);
   private boolean restartOrdered;
   private String targetVersion = "";
   private String refusal = "";
@@ -92,7 +93,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
         .setVersion(state.settings.version())
         .setIncarnation(state.incarnation)
         .setRecoveredIncarnation(state.store.getRecoveryResult().recoveredIncarnation())
-        .setMaxDiskFormat(BlockStore.DISK_FORMAT)
+        .setMaxFeatureLevel(FeatureLevel.LATEST.getNumber())
+        .setFeatureLevel(state.store.getFeatureLevel().getNumber())
         .setConfirmedMapVersion(state.confirmedMap.get().getVersion())
         .setMapSaved(state.confirmedMap.isSaved())
         .setConfirmedIncarnation(state.confirmedMap.isOfThisIncarnation())
@@ -153,6 +155,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setHiddenBytes(progress.hiddenBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setMapSaved(state.confirmedMap.isSaved())
+            .setFeatureLevel(state.store.getFeatureLevel().getNumber())
             .setFailure(drain.getFailure())
             .setResumeCount(state.stopToken.getResumeCount())
             .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)
@@ -177,6 +180,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
       mapReceived = true;
       state.setClusterMap(map);
     }
+    storeFeatureLevel(map.getFeatureLevel());
     state.handlers.confirmClusterMap();
     membership.recordHeartbeat(state.getClusterMap());
     suspectProbe.probeSuspects(response.getSuspectServerIdsList(), state.getClusterMap());
@@ -252,6 +256,13 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   /** Returns how an exit at this moment would end. */
   Termination getTermination() {
     return new Termination(targetVersion, refusal);
+  }
+
+  /** A failed write, which its disk reports, is repeated after the next heartbeat. */
+  private void storeFeatureLevel(FeatureLevel level) {
+    if (levelWrite.isDone() && !state.store.getFeatureLevel().isAtLeast(level)) {
+      levelWrite = state.store.raiseFeatureLevel(level);
+    }
   }
 
   private List<MountPoint> listMountPoints() {

@@ -1,8 +1,8 @@
 package io.faro.storage;
 
+import io.faro.core.FeatureLevel;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
-import io.faro.storage.format.Formats;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,8 +18,6 @@ import java.util.concurrent.CompletableFuture;
  * IllegalArgumentException}.
  */
 public interface BlockStore extends AutoCloseable {
-  /** The newest disk format that this version reads and writes. */
-  int DISK_FORMAT = Formats.VERSION;
 
   /** Events of a store. Methods are called on any thread, with no lock held, and must not block. */
   interface Listener {
@@ -63,6 +61,12 @@ public interface BlockStore extends AutoCloseable {
 
   /** Records the ids from the coordinator in every data directory. Fails if they have others. */
   CompletableFuture<Void> assignIdentity(ServerIdentity identity);
+
+  /** Returns the level that the data directories record. No later format may be written. */
+  FeatureLevel getFeatureLevel();
+
+  /** Records {@code level} durably, after which an earlier release refuses the directories. */
+  CompletableFuture<Void> raiseFeatureLevel(FeatureLevel level);
 
   /** Returns the largest reservation that would succeed. */
   long getAvailableBytes();

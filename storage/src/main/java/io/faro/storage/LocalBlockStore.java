@@ -2,6 +2,7 @@ package io.faro.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.faro.core.FeatureLevel;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
@@ -119,6 +120,16 @@ public final class LocalBlockStore implements BlockStore {
   @Override
   public CompletableFuture<Void> assignIdentity(ServerIdentity identity) {
     return callAsync(() -> disks.assignIdentity(identity));
+  }
+
+  @Override
+  public FeatureLevel getFeatureLevel() {
+    return disks.getFeatureLevel();
+  }
+
+  @Override
+  public CompletableFuture<Void> raiseFeatureLevel(FeatureLevel level) {
+    return callAsync(() -> disks.raiseFeatureLevel(level));
   }
 
   @Override

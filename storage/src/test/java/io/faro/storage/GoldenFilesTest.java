@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.core.Durability;
+import io.faro.core.FeatureLevel;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
 import java.io.IOException;
@@ -52,16 +53,31 @@ class GoldenFilesTest extends StoreFixture {
     assertGoldenContent();
   }
 
+  @Test
+  void raisedFeatureLevelIsTheFormatVersionOfTheIdentityFile() throws IOException {
+    open();
+    assertThat(store.getFeatureLevel()).isEqualTo(FeatureLevel.V0_2_1);
+    assertThat(Files.readAllBytes(firstDisk.resolve("identity"))[8]).isEqualTo((byte) 1);
+
+    store.raiseFeatureLevel(FeatureLevel.V0_3_0).join();
+    store.close();
+    open();
+
+    assertThat(store.getFeatureLevel()).isEqualTo(FeatureLevel.V0_3_0);
+    assertThat(Files.readAllBytes(firstDisk.resolve("identity"))[8]).isEqualTo((byte) 2);
+    assertGoldenContent();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"identity", "checkpoint"})
   void refusesANewerFormatAndLeavesItUnchanged(String name) throws IOException {
     Path file = firstDisk.resolve(name);
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).put(8, (byte) 2);
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).put(8, (byte) 99);
     CRC32C crc = new CRC32C();
     crc.update(content.slice(8, content.limit() - 8));
     Files.write(file, content.putInt(4, (int) crc.getValue()).array());
 
-    assertThatThrownBy(this::open).hasMessageContainingAll("disk format 2", firstDisk.toString());
+    assertThatThrownBy(this::open).hasMessageContainingAll("disk format 99", firstDisk.toString());
     assertThat(file).hasBinaryContent(content.array());
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.faro.core.Address;
 import io.faro.core.Durability;
+import io.faro.core.FeatureLevel;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.FormerMember;
 import io.faro.core.placement.GroupPlacement;
@@ -68,6 +69,9 @@ public final class ProtoConversions {
         MemberList.newBuilder()
             .setVersion(clusterMap.getVersion())
             .setRecoveryVersion(clusterMap.getRecoveryVersion());
+    if (clusterMap.getFeatureLevel() != FeatureLevel.V0_2_1) {
+      list.setFeatureLevel(clusterMap.getFeatureLevel().getNumber());
+    }
     clusterMap.getMembers().forEach(member -> list.addMembers(toEntry(member)));
     for (FormerMember former : clusterMap.getFormerMembers()) {
       list.addFormerMembers(
@@ -126,7 +130,8 @@ public final class ProtoConversions {
                         toMember(entry.getMember()),
                         entry.getMapVersion(),
                         entry.getNextApplicationId()))
-            .toList());
+            .toList(),
+        FeatureLevel.fromNumber(list.getFeatureLevel()));
   }
 
   private static MemberList parseMemberList(ByteString memberList) {

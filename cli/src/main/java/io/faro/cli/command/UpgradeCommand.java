@@ -192,7 +192,8 @@ final class UpgradeCommand {
 
   @Command(
       name = "finalize",
-      description = "Let servers write the new disk format. A rollback is then impossible.")
+      description =
+          "Raise the feature level, which turns on the new formats. A rollback is then impossible.")
   void finalizeUpgrade(@Mixin Connection connection, @Mixin Output output) {
     UpgradeStatus status =
         connection.call(AdminMethods.FINALIZE_UPGRADE, Empty.getDefaultInstance());

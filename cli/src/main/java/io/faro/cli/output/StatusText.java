@@ -58,13 +58,13 @@ public final class StatusText {
                             servers, server -> server.getLoad().getBufferCapacityBytes())))
             .addRow(
                 "Disk",
-                "%s stored, %s free, format %d"
+                "%s stored, %s free"
                     .formatted(
                         formatTotalBytes(
                             servers, server -> sumDisks(server, DiskReport::getStoredBytes)),
                         formatTotalBytes(
-                            servers, server -> sumDisks(server, DiskReport::getFreeBytes)),
-                        status.getDiskFormat()))
+                            servers, server -> sumDisks(server, DiskReport::getFreeBytes))))
+            .addRow("Feature level", String.valueOf(status.getFeatureLevel()))
             .addRow("Under-replicated", formatUnderReplicatedBytes(servers))
             .addRow(
                 "Applications",

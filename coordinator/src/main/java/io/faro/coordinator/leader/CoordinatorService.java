@@ -108,10 +108,7 @@ public final class CoordinatorService {
   }
 
   private void serveCluster(RpcService service) {
-    addHandler(
-        service,
-        Methods.REGISTER_SERVER,
-        (current, request) -> current.membership.registerServer(request));
+    addHandler(service, Methods.REGISTER_SERVER, Leader::registerServer);
     service.handle(
         Methods.HEARTBEAT,
         call ->

@@ -17,6 +17,7 @@ import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.ReplicatedLog;
 import io.faro.coordinator.state.StateWriter;
+import io.faro.coordinator.upgrade.FeatureLevels;
 import io.faro.coordinator.upgrade.Preflight;
 import io.faro.coordinator.upgrade.UpcomingServers;
 import io.faro.coordinator.upgrade.UpgradeCommands;
@@ -33,6 +34,8 @@ import io.faro.transport.proto.ListApplicationsRequest;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterApplicationResponse;
+import io.faro.transport.proto.RegisterServerRequest;
+import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.UpgradeStatus;
@@ -64,6 +67,7 @@ final class Leader {
   private final StateWriter writer;
   private final ClusterState state;
   private final CoordinatorGroup group;
+  private final FeatureLevels featureLevels;
   private FleetLoad fleetLoad;
   private boolean advanceScheduled;
 
@@ -87,6 +91,7 @@ final class Leader {
     locks = new MaintenanceLocks(settings, clock, writer, membership, applications, verifier);
     serverAdministration = new ServerAdministration(state, membership, locks, applications);
     groupAdministration = new GroupAdministration(writer, group);
+    featureLevels = new FeatureLevels(writer, membership);
     upgradeCommands =
         new UpgradeCommands(
             settings,
@@ -94,7 +99,8 @@ final class Leader {
             writer,
             locks,
             group,
-            new Preflight(clock, state, membership, group, checker));
+            new Preflight(clock, state, membership, group, checker),
+            featureLevels);
     upgradeController =
         new UpgradeController(clock, writer, membership, locks, verifier, applications, group);
     // A recovery drops the locks, from which this status is derived.
@@ -135,7 +141,15 @@ final class Leader {
     writer.close();
   }
 
+  RegisterServerResponse registerServer(RegisterServerRequest request) {
+    boolean ofThisCluster = request.getClusterId().equals(state.getCluster().getClusterId());
+    featureLevels.checkServer(request, ofThisCluster ? request.getFeatureLevel() : 0);
+    return membership.registerServer(request);
+  }
+
   HeartbeatResponse handleHeartbeat(HeartbeatRequest request, ServerChannel channel) {
+    featureLevels.checkServer(
+        membership.getRegisteredServer(request).getRegistration(), request.getFeatureLevel());
     ServerRecord server = membership.getRegisteredServer(request);
     ServerActivity activity = membership.getActivity(server);
     if (!activity.hasHeartbeat() || affectsMaintenance(activity.getHeartbeat(), request)) {
@@ -197,7 +211,7 @@ final class Leader {
     return ClusterStatus.newBuilder()
         .setClusterId(state.getCluster().getClusterId())
         .setMapVersion(state.getCluster().getMapVersion())
-        .setDiskFormat(state.getCluster().getDiskFormat())
+        .setFeatureLevel(state.getFeatureLevel().getNumber())
         .addAllCoordinators(group.listMembers())
         .addAllServers(
             state.getServers().stream().map(serverAdministration::describeServer).toList())

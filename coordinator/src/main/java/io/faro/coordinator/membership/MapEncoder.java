@@ -62,6 +62,7 @@ public final class MapEncoder {
     MemberList.Builder list =
         MemberList.newBuilder()
             .setVersion(version)
+            .setFeatureLevel(state.getFeatureLevel().getNumber())
             .setRecoveryVersion(state.getCluster().getRecoveryMapVersion())
             .addAllFormerMembers(state.getCluster().getFormerMembersList());
     if (acceptsDelta && knownVersion > 0 && knownVersion >= minBaseVersion) {

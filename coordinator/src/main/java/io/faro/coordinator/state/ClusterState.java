@@ -9,6 +9,7 @@ import io.faro.coordinator.proto.LockedServer;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.proto.UpgradeRecord;
+import io.faro.core.FeatureLevel;
 import io.faro.transport.proto.ShuffleDeletion;
 import java.util.Collection;
 import java.util.Collections;
@@ -95,6 +96,10 @@ public final class ClusterState {
 
   public ClusterRecord getCluster() {
     return cluster;
+  }
+
+  public FeatureLevel getFeatureLevel() {
+    return FeatureLevel.fromNumber(cluster.getFeatureLevel());
   }
 
   public UpgradeRecord getUpgrade() {

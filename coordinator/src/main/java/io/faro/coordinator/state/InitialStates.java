@@ -7,6 +7,7 @@ import io.faro.coordinator.proto.LockRecord;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.transport.proto.UpgradeState;
 import java.util.List;
 
@@ -39,7 +40,7 @@ public final class InitialStates {
             .setMapVersion(1)
             .setNextServerId(1)
             .setNextApplicationId(firstApplicationId)
-            .setDiskFormat(1)
+            .setFeatureLevel(FeatureLevel.LATEST.getNumber())
             .addAllCoordinatorAddresses(
                 coordinators.stream().map(Address::toString).distinct().toList());
     return StateSnapshot.newBuilder()

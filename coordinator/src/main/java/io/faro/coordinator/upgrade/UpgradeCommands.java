@@ -43,6 +43,7 @@ public final class UpgradeCommands {
   private final MaintenanceLocks locks;
   private final FleetVersions versions;
   private final Preflight preflight;
+  private final FeatureLevels featureLevels;
 
   public UpgradeCommands(
       CoordinatorSettings settings,
@@ -50,7 +51,9 @@ public final class UpgradeCommands {
       StateWriter writer,
       MaintenanceLocks locks,
       CoordinatorGroup group,
-      Preflight preflight) {
+      Preflight preflight,
+      FeatureLevels featureLevels) {
+    this.featureLevels = featureLevels;
     this.settings = settings;
     this.clock = clock;
     this.writer = writer;
@@ -220,7 +223,7 @@ public final class UpgradeCommands {
     rollback.addWaves(wave);
   }
 
-  /** Lets servers write the newest disk format that all of them support. */
+  /** Raises the feature level to the highest that all processes support, which ends rollback. */
   public void finalizeUpgrade() {
     UpgradeRecord.Builder upgrade =
         editUpgrade(
@@ -237,42 +240,30 @@ public final class UpgradeCommands {
           "the servers and coordinators run versions %s; first run 'faro upgrade start --target-version' with the one to keep"
               .formatted(runningVersions));
     }
-    int diskFormat =
-        state.getServers().stream()
-            .filter(server -> !server.getDead())
-            .mapToInt(server -> server.getRegistration().getMaxDiskFormat())
-            .min()
-            .orElse(0);
-    if (diskFormat > state.getCluster().getDiskFormat()) {
-      writer.writeCluster(state.getCluster().toBuilder().setDiskFormat(diskFormat));
-    }
+    featureLevels.finalizeLevel();
     upgrade
         .getStatusBuilder()
         .setState(UpgradeState.UPGRADE_STATE_FINALIZED)
         .setFinalizedVersion(runningVersions.get(0));
     writeUpgrade(upgrade);
-    // These servers run the finalized version, so no earlier rollback may name another one.
-    for (ServerRecord server : List.copyOf(state.getServers())) {
-      if (!server.getDead() && !server.getRollbackVersion().isEmpty()) {
-        writer.write(
-            Change.newBuilder()
-                .setPutServer(
-                    server.toBuilder().clearRollbackVersion().clearRolledBackIncarnation()));
-      }
-    }
   }
 
   /**
    * Returns the version that a process must start with: the target of a step that is restarting, or
    * of any unfinished rollback step, whose process may be unable to start and receive a drain
-   * order. Otherwise it is the version of a rollback since which the server has not registered.
+   * order. Otherwise it is the version of a rollback since which the server has not registered, or
+   * the finalized one for a server that was dead when the feature level rose.
    */
   public TargetVersionResponse getTargetVersion(TargetVersionRequest request) {
     UpgradeStatus status = state.getUpgrade().getStatus();
     TargetVersionResponse.Builder response = TargetVersionResponse.newBuilder();
     for (ServerRecord server : state.getServers()) {
-      if (Membership.getName(server).equals(request.getName())
-          && server.getRolledBackIncarnation() == server.getRegistration().getIncarnation()) {
+      if (!Membership.getName(server).equals(request.getName())) {
+        continue;
+      }
+      if (!featureLevels.supportsClusterLevel(server.getRegistration())) {
+        response.setTargetVersion(status.getFinalizedVersion());
+      } else if (server.getRolledBackIncarnation() == server.getRegistration().getIncarnation()) {
         response.setTargetVersion(server.getRollbackVersion());
       }
     }

@@ -7,6 +7,7 @@ import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.CheckVersionRequest;
 import io.faro.transport.proto.ClusterStatus;
@@ -31,6 +32,9 @@ final class FakeCluster {
       new CoordinatorSettings(
           Duration.ofSeconds(10), Duration.ofMinutes(5), Duration.ofMinutes(10), 0);
 
+  /** Also the highest level that servers of version "1" support. */
+  final FeatureLevel initialLevel;
+
   final VirtualTime time;
   final FakeLog log;
   final FakeGroup group;
@@ -50,8 +54,13 @@ final class FakeCluster {
   }
 
   FakeCluster(int serverCount, long seed) {
+    this(serverCount, seed, FeatureLevel.LATEST);
+  }
+
+  FakeCluster(int serverCount, long seed, FeatureLevel initialLevel) {
+    this.initialLevel = initialLevel;
     time = new VirtualTime(seed);
-    log = new FakeLog(time);
+    log = new FakeLog(time, initialLevel);
     group = new FakeGroup(this);
     keyRing = KeyRing.generate(time.getRandom());
     leader = newLeader();

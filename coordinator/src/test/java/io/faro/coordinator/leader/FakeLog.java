@@ -6,6 +6,7 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.InitialStates;
 import io.faro.coordinator.state.ReplicatedLog;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -14,8 +15,7 @@ import java.util.concurrent.CompletableFuture;
 final class FakeLog implements ReplicatedLog {
   private final VirtualTime time;
   private ClusterState state = new ClusterState();
-  private StateSnapshot initialState =
-      InitialStates.createCluster("cluster", 1, Address.parseList("c1:1,c2:1,c3:1"));
+  private StateSnapshot initialState;
   private long term = 1;
   boolean hasLease = true;
   int maxBatchBytes;
@@ -23,8 +23,17 @@ final class FakeLog implements ReplicatedLog {
   /** The commits wait for this future, as for a majority. */
   CompletableFuture<Void> quorum = CompletableFuture.completedFuture(null);
 
-  FakeLog(VirtualTime time) {
+  FakeLog(VirtualTime time, FeatureLevel initialLevel) {
     this.time = time;
+    StateSnapshot.Builder snapshot =
+        InitialStates.createCluster("cluster", 1, Address.parseList("c1:1,c2:1,c3:1")).toBuilder();
+    if (initialLevel != FeatureLevel.LATEST) {
+      snapshot
+          .getChangesBuilder(0)
+          .getPutClusterBuilder()
+          .setFeatureLevel(initialLevel.getNumber());
+    }
+    this.initialState = snapshot.build();
   }
 
   void startNextTerm() {

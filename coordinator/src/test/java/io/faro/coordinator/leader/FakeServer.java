@@ -2,6 +2,7 @@ package io.faro.coordinator.leader;
 
 import io.faro.coordinator.membership.ServerChannel;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.transport.ProtoConversions;
@@ -58,6 +59,7 @@ final class FakeServer {
   Inventory inventory = Inventory.getDefaultInstance();
 
   int serverId;
+  FeatureLevel featureLevel = FeatureLevel.V0_2_1;
   long incarnation;
   boolean running;
   boolean drained;
@@ -128,7 +130,12 @@ final class FakeServer {
         .setVersion(version)
         .setIncarnation(incarnation)
         .setRecoveredIncarnation(checkpointIncarnation)
-        .setMaxDiskFormat(Integer.parseInt(version));
+        .setMaxFeatureLevel(getMaxFeatureLevel().getNumber())
+        .setFeatureLevel(featureLevel.getNumber());
+  }
+
+  private FeatureLevel getMaxFeatureLevel() {
+    return version.equals("1") ? cluster.initialLevel : FeatureLevel.LATEST;
   }
 
   private void sendRequest() {
@@ -148,7 +155,7 @@ final class FakeServer {
 
   private CompletableFuture<?> register(long sender) {
     return cluster
-        .submit(leader -> leader.membership.registerServer(newRegistration().build()))
+        .submit(leader -> leader.registerServer(newRegistration().build()))
         .thenAcceptAsync(
             response -> {
               serverId = response.getServerId();
@@ -168,6 +175,7 @@ final class FakeServer {
                     ? ServerPhase.SERVER_PHASE_DRAINING
                     : ServerPhase.SERVER_PHASE_SERVING)
             .setDrained(drained)
+            .setFeatureLevel(featureLevel.getNumber())
             .setKnownMapVersion(clusterMap.getVersion())
             .setHighestServerId(
                 clusterMap.getMembers().stream().mapToInt(Member::serverId).max().orElse(0))
@@ -214,6 +222,7 @@ final class FakeServer {
     lastResponse = response;
     flushedAhead |= response.getFlushAhead() && drainExitCount == 0;
     clusterMap = ProtoConversions.applyMapUpdate(clusterMap, response.getMemberList());
+    featureLevel = featureLevel.max(clusterMap.getFeatureLevel());
     if (appliesDeletions && response.getDeletionsCount() > 0) {
       removeShuffles(response.getDeletionsList());
     }

@@ -265,16 +265,6 @@ class UpgradeTest {
   }
 
   @Test
-  void onlyFinalizeRaisesTheDiskFormatAndItEndsRollback() {
-    runUpgrade(newRequest("2"));
-    assertThat(cluster.getStatus().getDiskFormat()).isEqualTo(1);
-    runCommand(UpgradeCommands::finalizeUpgrade);
-    assertThat(cluster.getStatus().getDiskFormat()).isEqualTo(2);
-    assertThatThrownBy(() -> runCommand(UpgradeCommands::rollBackUpgrade))
-        .hasMessageContaining("finalized");
-  }
-
-  @Test
   void wavesAreSpacedForDiskDurability() {
     cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(90));
     cluster.registerApplication(

@@ -1,6 +1,7 @@
 package io.faro.core.placement;
 
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.Hashing;
 import java.util.Collection;
 import java.util.Comparator;
@@ -20,6 +21,7 @@ public final class ClusterMap {
 
   private final long version;
   private final long recoveryVersion;
+  private final FeatureLevel featureLevel;
   private final int topologyHash;
   private final int failureHash;
   private final List<Member> members;
@@ -48,7 +50,18 @@ public final class ClusterMap {
       long recoveryVersion,
       Collection<Member> members,
       List<FormerMember> formerMembers) {
+    this(version, recoveryVersion, members, formerMembers, FeatureLevel.V0_2_1);
+  }
+
+  /** Creates the map of a cluster that is at {@code featureLevel}, instead of the lowest level. */
+  public ClusterMap(
+      long version,
+      long recoveryVersion,
+      Collection<Member> members,
+      List<FormerMember> formerMembers,
+      FeatureLevel featureLevel) {
     this.version = version;
+    this.featureLevel = featureLevel;
     this.formerMembers = List.copyOf(formerMembers);
     this.recoveryVersion = recoveryVersion;
     this.members = members.stream().sorted(Comparator.comparingInt(Member::serverId)).toList();
@@ -67,6 +80,11 @@ public final class ClusterMap {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns a level that the cluster has reached, and that every admitted node supports. */
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   public long getRecoveryVersion() {

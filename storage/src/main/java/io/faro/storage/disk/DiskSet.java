@@ -1,5 +1,6 @@
 package io.faro.storage.disk;
 
+import io.faro.core.FeatureLevel;
 import io.faro.core.Limits;
 import io.faro.storage.DiskMount;
 import io.faro.storage.DiskStatus;
@@ -28,6 +29,11 @@ public final class DiskSet {
   private final List<Disk> disks = new ArrayList<>();
   private ServerIdentity identity = ServerIdentity.UNASSIGNED;
   private long generation;
+
+  /** The level of the identity files that are written from now on. */
+  private FeatureLevel expectedLevel = FeatureLevel.V0_2_1;
+
+  private volatile FeatureLevel storedLevel = FeatureLevel.V0_2_1;
 
   public DiskSet(StoreContext context, FileAccess files, Disk.ContentCheck contentCheck) {
     this.context = context;
@@ -257,6 +263,17 @@ public final class DiskSet {
     return writeIdentities();
   }
 
+  /** Returns the highest level that an identity file has. It needs no lock. */
+  public FeatureLevel getFeatureLevel() {
+    return storedLevel;
+  }
+
+  public CompletableFuture<Void> raiseFeatureLevel(FeatureLevel level) {
+    expectedLevel = expectedLevel.max(level);
+    return writeIdentities()
+        .thenRun(() -> context.lock.run(() -> storedLevel = storedLevel.max(level)));
+  }
+
   /** Returns the disk of an operator's request. */
   public Disk get(Path directory) {
     Disk disk = find(directory);
@@ -365,6 +382,10 @@ public final class DiskSet {
     disk.identified = true;
     disk.recordedMountPoint = disk.getMountPoint().toString();
     generation = Math.max(generation, file == null ? 0 : file.generation());
+    if (file != null && file.isAssigned()) {
+      storedLevel = storedLevel.max(file.featureLevel());
+      expectedLevel = expectedLevel.max(storedLevel);
+    }
   }
 
   /** Keeps the entry of a disk that may have blocks, and whose path is taken or not in use. */
@@ -386,7 +407,12 @@ public final class DiskSet {
 
   private IdentityFile newIdentityFile(Disk disk) {
     return new IdentityFile(
-        identity.clusterId(), identity.serverId(), disk.id, generation, listEntries());
+        identity.clusterId(),
+        identity.serverId(),
+        disk.id,
+        generation,
+        listEntries(),
+        expectedLevel);
   }
 
   private List<DiskEntry> listEntries() {

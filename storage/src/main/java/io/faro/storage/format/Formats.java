@@ -1,6 +1,7 @@
 package io.faro.storage.format;
 
 import io.faro.core.Checksums;
+import io.faro.core.FeatureLevel;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -10,11 +11,9 @@ import java.util.function.Function;
 
 /**
  * What the disk formats share. Each structure starts with an int32 magic number, an int32 CRC32C of
- * its remaining bytes, and an int8 format version.
+ * its remaining bytes, and an int8 format version: the feature level that is needed to read it.
  */
-public final class Formats {
-  public static final int VERSION = 1;
-
+final class Formats {
   static final int PREFIX_BYTES = 9;
   static final int CHECKSUM_OFFSET = 4;
   static final int VERSION_OFFSET = 8;
@@ -23,10 +22,15 @@ public final class Formats {
 
   /** Returns a buffer that is positioned after the prefix. */
   static ByteBuffer allocate(int magic, int maxBodyBytes) {
+    return allocate(magic, FeatureLevel.V0_2_1, maxBodyBytes);
+  }
+
+  /** As the other method, for a structure that a release before {@code level} must refuse. */
+  static ByteBuffer allocate(int magic, FeatureLevel level, int maxBodyBytes) {
     return ByteBuffer.allocate(PREFIX_BYTES + maxBodyBytes)
         .putInt(magic)
         .putInt(0)
-        .put((byte) VERSION);
+        .put((byte) level.getNumber());
   }
 
   /** Flips {@code buffer} and stores its checksum. */
@@ -58,9 +62,13 @@ public final class Formats {
     if (prefix.getInt(CHECKSUM_OFFSET) != actualChecksum) {
       throw new CorruptDataException("checksum mismatch");
     }
-    if (prefix.get(VERSION_OFFSET) != VERSION) {
+    if (prefix.get(VERSION_OFFSET) != getFeatureLevel(prefix).getNumber()) {
       throw new UnsupportedFormatException(prefix.get(VERSION_OFFSET));
     }
+  }
+
+  static FeatureLevel getFeatureLevel(ByteBuffer prefix) {
+    return FeatureLevel.fromNumber(prefix.get(VERSION_OFFSET));
   }
 
   static CorruptDataException newMalformedException(RuntimeException cause) {

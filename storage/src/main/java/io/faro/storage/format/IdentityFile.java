@@ -1,5 +1,6 @@
 package io.faro.storage.format;
 
+import io.faro.core.FeatureLevel;
 import io.faro.storage.ServerIdentity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -10,9 +11,15 @@ import java.util.List;
  *
  * @param clusterId empty until the server has registered
  * @param generation the file with the highest value has the current list
+ * @param featureLevel the file's format version, so that an earlier release refuses the directory
  */
 public record IdentityFile(
-    String clusterId, int serverId, long diskId, long generation, List<DiskEntry> disks) {
+    String clusterId,
+    int serverId,
+    long diskId,
+    long generation,
+    List<DiskEntry> disks,
+    FeatureLevel featureLevel) {
   private static final int MAGIC = 0xFA20_4944;
   private static final int MAX_BYTES_PER_CHAR = 3;
 
@@ -60,7 +67,7 @@ public record IdentityFile(
     for (DiskEntry disk : disks) {
       byteCount += 18 + MAX_BYTES_PER_CHAR * (disk.directory.length() + disk.mountPoint.length());
     }
-    ByteBuffer buffer = Formats.allocate(MAGIC, byteCount);
+    ByteBuffer buffer = Formats.allocate(MAGIC, featureLevel, byteCount);
     Formats.putString(buffer, clusterId);
     buffer.putInt(serverId).putLong(diskId).putLong(generation).putInt(disks.size());
     for (DiskEntry disk : disks) {
@@ -85,7 +92,8 @@ public record IdentityFile(
                 body.getInt(),
                 body.getLong(),
                 body.getLong(),
-                decodeDisks(body)));
+                decodeDisks(body),
+                Formats.getFeatureLevel(encoded)));
   }
 
   private static List<DiskEntry> decodeDisks(ByteBuffer buffer) {

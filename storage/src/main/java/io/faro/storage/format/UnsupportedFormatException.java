@@ -1,5 +1,7 @@
 package io.faro.storage.format;
 
+import io.faro.core.FeatureLevel;
+
 /** An intact file has a format that this version cannot read. The store must not modify it. */
 public final class UnsupportedFormatException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -8,8 +10,8 @@ public final class UnsupportedFormatException extends RuntimeException {
     super(
         "found disk format "
             + version
-            + ", but this version reads only format "
-            + Formats.VERSION
+            + ", but this version reads only formats up to "
+            + FeatureLevel.LATEST.getNumber()
             + "; start the version that wrote the data");
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Checksums;
 import io.faro.core.Durability;
+import io.faro.core.FeatureLevel;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
 import java.io.IOException;
@@ -57,7 +58,8 @@ class FormatFuzzTest {
             4,
             5,
             List.of(
-                new IdentityFile.DiskEntry(4, "/数据", true, IdentityFile.DrainState.DRAINED, "/")));
+                new IdentityFile.DiskEntry(4, "/数据", true, IdentityFile.DrainState.DRAINED, "/")),
+            FeatureLevel.LATEST);
     RecordHeader header = new RecordHeader(8192, RUN, true);
     return Stream.of(
         new Format(checkpoint, CheckpointTest.encode(checkpoint), CheckpointTest::decode),

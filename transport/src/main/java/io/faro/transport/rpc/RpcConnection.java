@@ -3,6 +3,7 @@ package io.faro.transport.rpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
+import io.faro.core.FeatureLevel;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.net.ByteStream;
@@ -90,6 +91,11 @@ public final class RpcConnection {
 
   public long getIncarnation() {
     return welcome.getIncarnation();
+  }
+
+  /** Returns the highest level that both ends support. The cluster's may be lower. */
+  public FeatureLevel getFeatureLevel() {
+    return FeatureLevel.fromNumber(welcome.getMaxFeatureLevel());
   }
 
   public boolean isOpen() {
@@ -216,6 +222,7 @@ public final class RpcConnection {
             .setKeyId(credential.getKeyId())
             .setClusterId(credential.getClusterId())
             .setNonce(nonce)
+            .setMaxFeatureLevel(FeatureLevel.LATEST.getNumber())
             .setProof(ByteString.copyFrom(credential.sign(FramedConnection.HELLO_PURPOSE, nonces)))
             .build();
     connection.send(Frame.of(Frame.HANDSHAKE, 0, 0, hello));

@@ -3,6 +3,7 @@ package io.faro.transport.rpc;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
@@ -162,7 +163,10 @@ public final class RpcServer implements AutoCloseable {
   }
 
   Welcome newWelcome(byte[] proof) {
-    return identity.toBuilder().setProof(ByteString.copyFrom(proof)).build();
+    return identity.toBuilder()
+        .setProof(ByteString.copyFrom(proof))
+        .setMaxFeatureLevel(FeatureLevel.LATEST.getNumber())
+        .build();
   }
 
   void countRefusedCredential() {

@@ -2,6 +2,7 @@ package io.faro.transport.rpc;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import io.faro.core.FeatureLevel;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.Principal;
@@ -51,6 +52,7 @@ public final class Session {
   private final ByteString challengeNonce;
   private final CompletableFuture<Void> closed = new CompletableFuture<>();
   private volatile @Nullable Credential credential;
+  private volatile FeatureLevel featureLevel = FeatureLevel.V0_2_1;
   private volatile long lastUseNanos;
   private EventLoop.@Nullable Timer handshakeTimer;
   private Runnable stopCountingHandshake = () -> {};
@@ -79,6 +81,11 @@ public final class Session {
 
   public Principal getPrincipal() {
     return Objects.requireNonNull(credential).getPrincipal();
+  }
+
+  /** Returns the highest level that both ends support. The cluster's may be lower. */
+  public FeatureLevel getFeatureLevel() {
+    return featureLevel;
   }
 
   public String getRemoteAddress() {
@@ -251,6 +258,7 @@ public final class Session {
               : "its advertised-address is " + server.getPeerAddress());
       return;
     }
+    featureLevel = FeatureLevel.fromNumber(hello.getMaxFeatureLevel());
     credential = claimedCredential;
     cancelHandshakeTimer();
     reserveMemory(SESSION_BYTES);

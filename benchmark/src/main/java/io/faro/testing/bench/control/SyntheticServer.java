@@ -1,6 +1,7 @@
 package io.faro.testing.bench.control;
 
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.Version;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
@@ -37,6 +38,7 @@ final class SyntheticServer {
     this.loop = loop;
     this.registration =
         RegisterServerRequest.newBuilder()
+            .setMaxFeatureLevel(FeatureLevel.LATEST.getNumber())
             .setName(name)
             .setAddress(address.toString())
             .setVersion(Version.CURRENT);
