@@ -20,6 +20,7 @@ final class ControlledFiles extends ForwardingFileAccess {
   private volatile Runnable beforeRead = () -> {};
   private volatile boolean failing;
   private volatile boolean failingReads;
+  private volatile long badOffset = -1;
 
   ControlledFiles() {
     super(new LocalFileAccess(false));
@@ -67,13 +68,21 @@ final class ControlledFiles extends ForwardingFileAccess {
     failingReads = failReads;
   }
 
+  /** Fails each read of a segment that includes {@code offset}. */
+  void setBadOffset(long offset) {
+    badOffset = offset;
+  }
+
   @Override
   public OpenFile open(Path path, Mode mode) throws IOException {
     return new ForwardingFile(super.open(path, mode)) {
       @Override
       public void read(ByteBuffer destination, long position) throws IOException {
         beforeRead.run();
-        if (failingReads) {
+        if (failingReads
+            || (mode == Mode.BULK_READ
+                && position <= badOffset
+                && badOffset < position + destination.remaining())) {
           throw new IOException("injected read error");
         }
         super.read(destination, position);

@@ -9,15 +9,33 @@ import java.util.function.BooleanSupplier;
  * @param memoryOnly for a locate: omit the runs that are not in the buffer
  * @param safeCopiesOnly for a locate: omit the runs that no other server may rely on, because their
  *     disk is failed or hung, or a read of them has failed
+ * @param salvage try runs that have just failed a read, and return all that is readable around a
+ *     bad sector, at the cost of one disk access for each block
  * @param isCancelled checked before each queued disk operation starts; true fails the read
  */
 public record ReadControl(
-    boolean failOnStall, boolean memoryOnly, boolean safeCopiesOnly, BooleanSupplier isCancelled) {
-  /** For reads that are not a reducer's, as in repair. Their blocks still count as unread. */
+    boolean failOnStall,
+    boolean memoryOnly,
+    boolean safeCopiesOnly,
+    boolean salvage,
+    BooleanSupplier isCancelled) {
+  /** For reads that are not a reducer's, as in a check. Their blocks still count as unread. */
   public static final ReadControl DEFAULT = new ReadControl(false, false, () -> false);
 
   /** For a locate that counts copies. */
-  public static final ReadControl SAFE_COPIES = new ReadControl(false, false, true, () -> false);
+  public static final ReadControl SAFE_COPIES =
+      new ReadControl(false, false, true, false, () -> false);
+
+  /** For the reads that copy what may be a last copy. Their blocks still count as unread. */
+  public static final ReadControl SALVAGE = new ReadControl(false, false, false, true, () -> false);
+
+  public ReadControl(
+      boolean failOnStall,
+      boolean memoryOnly,
+      boolean safeCopiesOnly,
+      BooleanSupplier isCancelled) {
+    this(failOnStall, memoryOnly, safeCopiesOnly, false, isCancelled);
+  }
 
   public ReadControl(boolean failOnStall, boolean memoryOnly, BooleanSupplier isCancelled) {
     this(failOnStall, memoryOnly, false, isCancelled);

@@ -8,9 +8,11 @@ import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Goal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
@@ -20,6 +22,20 @@ final class CopyTracker {
     static BlockId of(BlockIndex entries, int index) {
       return new BlockId(
           entries.getAttemptId(index), entries.getPartition(index), entries.getSequence(index));
+    }
+
+    static List<BlockId> listAll(ByteBuffer blocks) {
+      List<BlockId> ids = new ArrayList<>();
+      for (int offset = blocks.position();
+          offset < blocks.limit();
+          offset += BlockFormat.getBlockLength(blocks, offset)) {
+        ids.add(
+            new BlockId(
+                BlockFormat.getAttemptId(blocks, offset),
+                BlockFormat.getPartition(blocks, offset),
+                BlockFormat.getSequence(blocks, offset)));
+      }
+      return ids;
     }
   }
 
@@ -85,16 +101,18 @@ final class CopyTracker {
 
   /** Records that {@code peer} has stored {@code blocks}. */
   void recordCopies(Member peer, ByteBuffer blocks) {
-    for (int offset = blocks.position();
-        offset < blocks.limit();
-        offset += BlockFormat.getBlockLength(blocks, offset)) {
-      recordCopy(
-          peer,
-          new BlockId(
-              BlockFormat.getAttemptId(blocks, offset),
-              BlockFormat.getPartition(blocks, offset),
-              BlockFormat.getSequence(blocks, offset)));
+    BlockId.listAll(blocks).forEach(block -> recordCopy(peer, block));
+  }
+
+  /** Stops tracking those of {@code requested} that {@code blocks} lacks; returns whether any. */
+  boolean removeOmitted(BlockIndex requested, ByteBuffer blocks) {
+    Set<BlockId> fetched = new HashSet<>(BlockId.listAll(blocks));
+    boolean omitted = false;
+    for (int index = 0; index < requested.size(); index++) {
+      BlockId block = BlockId.of(requested, index);
+      omitted |= !fetched.contains(block) && holdersByBlock.remove(block) != null;
     }
+    return omitted;
   }
 
   /** Returns the blocks that {@code peer} should get, in batches of about {@code batchBytes}. */

@@ -91,7 +91,7 @@ final class GroupCopier {
       return CompletableFuture.completedFuture(null);
     }
     listingIncomplete = false;
-    listing = ReadControl.DEFAULT;
+    listing = ReadControl.SALVAGE;
     hashes = new PeerClient.MapHashes(ClusterMap.UNMATCHED_TOPOLOGY_HASH, hashes.failureHash());
     return copyFrom(0);
   }
@@ -269,15 +269,21 @@ final class GroupCopier {
         ? CompletableFuture.completedFuture(true)
         : context
             .store
-            .fetch(group.getShuffle(), batch)
-            .thenComposeAsync(blocks -> pushBlocks(peer, blocks, tracker), context.loop);
+            .fetch(group.getShuffle(), batch, ReadControl.SALVAGE)
+            .thenComposeAsync(
+                blocks -> {
+                  // They were deleted or became unreadable, and must not stop the copies of the
+                  // others.
+                  listingIncomplete |= tracker.removeOmitted(batch, blocks.nioBuffer());
+                  return pushBlocks(peer, blocks, tracker);
+                },
+                context.loop);
   }
 
   private CompletableFuture<Boolean> pushBlocks(Member peer, ByteBuf blocks, CopyTracker tracker) {
     int byteCount = blocks.readableBytes();
     if (byteCount == 0) {
       blocks.release();
-      lastProblem = "blocks were deleted or became unreadable";
       return CompletableFuture.completedFuture(true);
     }
     return context

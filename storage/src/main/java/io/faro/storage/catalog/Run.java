@@ -145,6 +145,11 @@ public final class Run {
     return isUnavailable() || (memory == null && damage == Damage.LOST);
   }
 
+  /** Returns whether a read has failed, but another may succeed for some blocks. */
+  public boolean isSalvageable() {
+    return segment != null && damage == Damage.READ_ERROR && !segment.getDisk().isOffline();
+  }
+
   /**
    * Returns whether another server may rely on this copy. A cached run of a failed disk is
    * readable, but the next restart or eviction may end that.

@@ -26,10 +26,22 @@ public final class SegmentFiles implements Closeable {
 
   private final Map<Segment, OpenFile> files = new LinkedHashMap<>();
   private final boolean mayBlock;
+  private final boolean salvage;
   private boolean readError;
 
   public SegmentFiles(boolean mayBlock) {
+    this(mayBlock, false);
+  }
+
+  /** {@code salvage} is as in {@link io.faro.storage.ReadControl}. */
+  public SegmentFiles(boolean mayBlock, boolean salvage) {
     this.mayBlock = mayBlock;
+    this.salvage = salvage;
+  }
+
+  /** Returns whether the task goes on with the rest of a run after {@code failure} of a read. */
+  public boolean continuesAfter(IOException failure) {
+    return salvage && !provesLoss(failure);
   }
 
   /**

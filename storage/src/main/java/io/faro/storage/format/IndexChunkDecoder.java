@@ -31,7 +31,7 @@ public final class IndexChunkDecoder {
   /** Moves before the first entry of {@code chunk}, whose bytes start at {@code offset}. */
   public void open(int chunk, byte[] source, int offset) throws CorruptDataException {
     int length = directory.getEnd(chunk) - directory.getStart(chunk);
-    endEntryIndex = 0;
+    clear();
     crc.reset();
     crc.update(source, offset, length);
     if ((int) crc.getValue() != directory.getChecksum(chunk)) {
@@ -46,6 +46,11 @@ public final class IndexChunkDecoder {
     attemptId = directory.getFirstAttemptId(chunk);
     dataOffset = directory.getDataOffset(chunk);
     blockLength = 0;
+  }
+
+  /** Leaves the current chunk, so that {@link #next} returns false. */
+  public void clear() {
+    endEntryIndex = 0;
   }
 
   /** Moves to the chunk's next entry, or returns false. */

@@ -137,9 +137,8 @@ public final class BlockLoader {
       int start = readOffset + skippedBytes;
       return blocks.retainedSlice(start, removeCorrupt(selection, output, start) - start);
     } catch (IOException e) {
-      CorruptionRecorder.markUnreadable(
-          context, selection.source.run(), selection.source.segment(), e);
-      return Unpooled.EMPTY_BUFFER;
+      return blocks.retainedSlice(
+          0, salvageBlocks(selection, files, e, blocks.nioBuffer(0, byteCount).slice(), 0));
     } finally {
       blocks.release();
     }
@@ -159,14 +158,35 @@ public final class BlockLoader {
                   ? loadWithReadAhead(selection, files, output, position)
                   : load(selection, files, verifyMemory, output, position);
         } catch (IOException e) {
-          CorruptionRecorder.markUnreadable(
-              context, selection.source.run(), selection.source.segment(), e);
+          position = salvageBlocks(selection, files, e, output, position);
         }
       }
       return blocks.writerIndex(position).retain();
     } finally {
       blocks.release();
     }
+  }
+
+  /**
+   * Records the {@code failure} of a read of {@code selection}. In a salvage, it then copies the
+   * readable blocks to {@code start} of {@code output}. Returns their end. Halving the range would
+   * fail more reads, and a disk can take seconds for each failure.
+   */
+  private int salvageBlocks(
+      Selection selection, SegmentFiles files, IOException failure, ByteBuffer output, int start) {
+    PinnedRun pin = selection.source;
+    CorruptionRecorder.markUnreadable(context, pin.run(), pin.segment(), failure);
+    int end = start;
+    if (files.continuesAfter(failure)) {
+      for (Selection part : selection.splitBySectors()) {
+        try {
+          end = load(part, files, false, output, end);
+        } catch (IOException e) {
+          CorruptionRecorder.markUnreadable(context, pin.run(), pin.segment(), e);
+        }
+      }
+    }
+    return end;
   }
 
   /** Copies the intact blocks to {@code start} of {@code output}, and returns their end. */

@@ -45,6 +45,7 @@ public final class IndexSearch {
   private final IndexChunkDecoder decoder;
   private byte[] section = {};
   private int sectionIndex = -1;
+  private int unreadableSectionIndex = -1;
   private int chunk = -1;
   private boolean positioned;
 
@@ -200,7 +201,9 @@ public final class IndexSearch {
     }
   }
 
-  /** A corrupt chunk is reported, and then has no entries. */
+  /**
+   * A corrupt chunk is reported, and then has no entries. So has an unreadable one in a salvage.
+   */
   private void openChunk(int index) throws IOException {
     chunk = index;
     int start = directory.getStart(index);
@@ -211,6 +214,8 @@ public final class IndexSearch {
       } else if (pin.memory() != null) {
         section = section.length >= end - start ? section : new byte[2 * (end - start)];
         decoder.open(index, readIndexBytes(start, section, end - start), 0);
+      } else if (index / SECTION_CHUNKS == unreadableSectionIndex) {
+        decoder.clear();
       } else {
         int sectionStart = loadSection(index / SECTION_CHUNKS);
         decoder.open(index, section, start - sectionStart);
@@ -221,6 +226,13 @@ public final class IndexSearch {
           index * CHUNK_ENTRIES,
           Math.min(run.getSummary().blockCount(), (index + 1) * CHUNK_ENTRIES));
       CorruptionRecorder.markCorrupt(context, run, entries);
+    } catch (IOException e) {
+      if (!files.continuesAfter(e)) {
+        throw e;
+      }
+      CorruptionRecorder.markUnreadable(context, run, pin.segment(), e);
+      unreadableSectionIndex = index / SECTION_CHUNKS;
+      decoder.clear();
     }
   }
 

@@ -89,7 +89,7 @@ final class ReadOperation {
         skippedUncachedRun = true;
       } else if (control.safeCopiesOnly() && !run.isSafeCopy()) {
         skippedUnavailableRun = true;
-      } else if (!run.isUnreadable()) {
+      } else if (!run.isUnreadable() || (control.salvage() && run.isSalvageable())) {
         boolean fromSegment = bypassingBuffer && run.getSegment() != null;
         added.add(fromSegment ? PinnedRun.pinSegment(run) : PinnedRun.pin(run, buffer));
       } else if (run.isUnavailable()) {
@@ -113,7 +113,7 @@ final class ReadOperation {
     context.lock.run(
         () -> {
           pins.forEach(pin -> pin.unpin(buffer));
-          if (!control.equals(ReadControl.DEFAULT)) {
+          if (!control.equals(ReadControl.DEFAULT) && !control.salvage()) {
             for (Selection selection : loadedSelections) {
               buffer.getCache().recordRead(selection.source.run(), selection.getByteCount());
             }
@@ -247,7 +247,7 @@ final class ReadOperation {
           if (control.isCancelled().getAsBoolean()) {
             throw new CancellationException("the read was cancelled");
           }
-          try (SegmentFiles files = new SegmentFiles(true)) {
+          try (SegmentFiles files = new SegmentFiles(true, control.salvage())) {
             R result = step.work.apply(files);
             if (files.hasReadError()) {
               skippedUnavailableRun = true;

@@ -3,6 +3,7 @@ package io.faro.storage.read;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.storage.buffer.PinnedRun;
+import io.faro.storage.file.FileAccess;
 import io.faro.storage.format.IndexChunkDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -70,13 +71,38 @@ public final class Selection {
           end++) {
         byteCount += getBlockLength(end);
       }
-      Selection part = new Selection(source);
-      part.rows = Arrays.copyOfRange(rows, first * ROW_LENGTH, end * ROW_LENGTH);
-      part.size = end - first;
-      parts.add(part);
+      parts.add(copyRange(first, end));
       first = end;
     }
     return parts;
+  }
+
+  /** Splits the entries of a stored run into selections whose blocks have the same sectors. */
+  List<Selection> splitBySectors() {
+    List<Selection> parts = new ArrayList<>();
+    for (int first = 0; first < size; ) {
+      int end = first + 1;
+      while (end < size
+          && getSector(end, 0) == getSector(first, 0)
+          && getSector(end, getBlockLength(end) - 1)
+              == getSector(first, getBlockLength(first) - 1)) {
+        end++;
+      }
+      parts.add(copyRange(first, end));
+      first = end;
+    }
+    return parts;
+  }
+
+  private long getSector(int index, int blockOffset) {
+    return (source.getDataPosition() + getDataOffset(index) + blockOffset) / FileAccess.ALIGNMENT;
+  }
+
+  private Selection copyRange(int first, int end) {
+    Selection part = new Selection(source);
+    part.rows = Arrays.copyOfRange(rows, first * ROW_LENGTH, end * ROW_LENGTH);
+    part.size = end - first;
+    return part;
   }
 
   /**

@@ -95,7 +95,8 @@ public final class DiskChanges {
   public CompletableFuture<Void> discardDisk(Path directory) {
     checkNotAdding();
     Disk disk = disks.get(directory);
-    if (disk.attached && !disk.isFailed() && !disk.isHung() && !disk.isDraining()) {
+    boolean works = !disk.isFailed() && !disk.isHung() && disk.damagedRunCount == 0;
+    if (disk.attached && works && !disk.isDraining()) {
       throw new StorageException(
           "data directory %s works, so its blocks can be moved; drain it without --force"
               .formatted(directory));
