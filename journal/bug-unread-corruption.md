@@ -6,7 +6,7 @@ and the other holder then loses its disk. The reader gets the loss error, never 
 **That case lies outside the promises.** The requirements cover one crash and any planned restarts. The guarantees add the loss of one server's disks, and a second
 failure after the first one's repair, which for corruption starts "when that copy is read". Here each of the two copies has a fault of its own, so the data is truly gone,
 and the promised result is the explicit error. No design with two copies survives that unless it finds the first fault before the second, and silent corruption is found
-only by reading. A background scan would shorten the interval to its period, but not close it. It was not built. The case still exits with 1.
+only by reading. A background scan would shorten the interval to its period, but not close it. It was built later: [scrubbing.md](scrubbing.md).
 
 **One fault and a planned step must lose nothing.** The author (a model) checked each step that gives up a copy:
 
@@ -23,6 +23,6 @@ On two real servers, 8 overwritten bytes and `faro server decommission --wait` g
 For a peer's report the server reads the disk past all caches, because the next restart drops a cached copy. Servers before 0.2.1 verify the cached copy instead.
 
 **Tests.** `UnreadCorruptionTest`; `SafeCopyTest.aCheckFindsCorruptionOnDiskBehindTheCache` and `aDrainKeepsTheChecksumOfACorruptBlock`.
-`aCorruptBlockThatNoReadHasMetIsNoCopy` shows the limit, and is expected to fail.
+
 
 **Cost.** In such a decommission the peer reads its copies once in each pass; not measured. No change of the protocol.

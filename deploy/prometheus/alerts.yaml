@@ -84,6 +84,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has lost its copy of some blocks."
+      - alert: FaroScrubOverdue
+        expr: faro_server_oldest_unchecked_seconds > 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has blocks that were not verified for {{ $value | humanizeDuration }}."
       - alert: FaroCredentialsRefused
         expr: >-
           increase(faro_server_refused_credentials_total[5m]) > 0

@@ -135,6 +135,7 @@ final class TestCluster implements AutoCloseable {
         defaults.checkpointInterval(),
         defaults.diskTimeout(),
         defaults.maintenanceInterval(),
+        /* scrubDelay= */ Duration.ofHours(1),
         metadataBytes.orElse(defaults.metadataBytes()));
   }
 

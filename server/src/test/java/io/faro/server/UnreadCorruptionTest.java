@@ -59,6 +59,21 @@ class UnreadCorruptionTest extends ClusterFixture {
     assertThat(cluster.connect(3).readAttempts()).containsExactly(1L);
   }
 
+  @Test
+  void aRepairFromTheCacheVerifiesTheLastCopyOnDisk() throws IOException {
+    cluster.startServers(3);
+    pushCopies(1, 1, 2);
+    corruptSecondCopy();
+
+    cluster.crash(1);
+    coordinator.setStatus(1, Member.Status.DEAD);
+    waitUntil(() -> cluster.getServer(2).getStatus().join().storage().relocatedBytes() > 0);
+    cluster.crash(3);
+    restartSecondServer();
+
+    assertThat(cluster.connect(2).readAttempts()).containsExactly(1L);
+  }
+
   private void decommissionFirstServer() {
     coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
     waitUntil(() -> coordinator.isFullyReplicated(1));

@@ -134,6 +134,9 @@ public interface BlockStore extends AutoCloseable {
   /** As {@link #checkBlocks}, for the copies on disk, even of cached blocks. */
   CompletableFuture<Void> checkFlushedBlocks(ShuffleKey shuffle, BlockIndex entries);
 
+  /** Verifies a group on disk before any other, because its other copy is missing. */
+  void scrubFirst(GroupKey group);
+
   /**
    * Deletes the blocks of attempts below {@code belowAttemptId} and rejects later pushes of them.
    * Deletions are durable from the next checkpoint; after a crash, the inventory shows which to

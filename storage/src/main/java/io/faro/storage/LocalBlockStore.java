@@ -23,6 +23,7 @@ import io.faro.storage.disk.DiskSet;
 import io.faro.storage.file.FileAccess;
 import io.faro.storage.handoff.BufferHandoff;
 import io.faro.storage.read.Reader;
+import io.faro.storage.read.Scrubber;
 import io.faro.storage.read.StandbyLoader;
 import io.faro.storage.recovery.DiskChanges;
 import io.faro.storage.recovery.Recovery;
@@ -58,6 +59,7 @@ public final class LocalBlockStore implements BlockStore {
   private final Recovery recovery;
   private final DiskChanges diskChanges;
   private final StandbyLoader standbyLoader;
+  private final Scrubber scrubber;
   private EventLoop.@Nullable Timer timer;
   private volatile @Nullable RecoveryResult recoveryResult;
   private long reservedBytes;
@@ -81,6 +83,7 @@ public final class LocalBlockStore implements BlockStore {
     recovery = new Recovery(context, catalog, disks, segments, checkpointer, handoff);
     diskChanges = new DiskChanges(context, catalog, disks, segments, flusher, checkpointer);
     standbyLoader = new StandbyLoader(context, catalog, buffer);
+    scrubber = new Scrubber(context, catalog, disks, segments);
   }
 
   /**
@@ -247,6 +250,11 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public void scrubFirst(GroupKey group) {
+    lock.run(() -> scrubber.checkFirst(group));
+  }
+
+  @Override
   public void deleteShuffle(ShuffleKey shuffle, long belowAttemptId) {
     lock.run(() -> catalog.deleteShuffle(shuffle, belowAttemptId));
     context.reportSpaceFreed();
@@ -385,7 +393,9 @@ public final class LocalBlockStore implements BlockStore {
                 context.diskReadBytes.sum(),
                 context.restoredBytes.sum(),
                 handoff.getUnverifiedRunCount(),
-                context.dataLossCount.sum()));
+                context.dataLossCount.sum(),
+                scrubber.getScrubbedBytes(),
+                scrubber.getOldestUncheckedAge()));
   }
 
   @Override
@@ -424,6 +434,7 @@ public final class LocalBlockStore implements BlockStore {
       flusher.tick();
       compactor.tick(disks.isFull(buffer.getDirtyBytes()));
       checkpointer.tick();
+      scrubber.tick(/* paused= */ checkpointer.isStopped() || flusher.isFlushingAhead());
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
  * @param maxFlushDuration dirty data is flushed when writing all of it would take longer
  * @param diskTimeout a disk is hung when one operation takes longer
  * @param maintenanceInterval the period of age, timeout, free space and compaction checks
+ * @param scrubDelay the age at which a segment is first verified
  * @param metadataBytes heap for the runs, groups and shuffles of all applications
  */
 public record StorageSettings(
@@ -31,6 +32,7 @@ public record StorageSettings(
     Duration checkpointInterval,
     Duration diskTimeout,
     Duration maintenanceInterval,
+    Duration scrubDelay,
     long metadataBytes) {
   private static final int MAX_RUN_BYTES = 128 << 20;
   private static final long MAX_HEAP_BYTES = Runtime.getRuntime().maxMemory();
@@ -71,6 +73,7 @@ public record StorageSettings(
         Duration.ofSeconds(30),
         Duration.ofSeconds(20),
         Duration.ofMillis(500),
+        Duration.ofSeconds(30),
         metadataBytes);
   }
 
@@ -87,6 +90,7 @@ public record StorageSettings(
         checkpointInterval,
         diskTimeout,
         maintenanceInterval,
+        scrubDelay,
         byteCount);
   }
 

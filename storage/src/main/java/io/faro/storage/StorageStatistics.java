@@ -1,5 +1,7 @@
 package io.faro.storage;
 
+import java.time.Duration;
+
 /**
  * A snapshot of a store's gauges, and of its counters since it opened.
  *
@@ -11,6 +13,7 @@ package io.faro.storage;
  * @param diskBytesPerSecond the measured write bandwidth of all writable disks
  * @param restoredBytes the cached blocks that were taken over from the previous process
  * @param unverifiedRunCount the runs of that process that are still being verified
+ * @param oldestUncheckedAge the longest time since a stored byte was written, recovered or verified
  */
 public record StorageStatistics(
     long bufferCapacityBytes,
@@ -29,4 +32,6 @@ public record StorageStatistics(
     long diskReadBytes,
     long restoredBytes,
     int unverifiedRunCount,
-    long dataLossCount) {}
+    long dataLossCount,
+    long scrubbedBytes,
+    Duration oldestUncheckedAge) {}

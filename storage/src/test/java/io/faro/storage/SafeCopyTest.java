@@ -14,7 +14,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copy counts, and lets another be dropped, only if it is expected to last. */
 class SafeCopyTest extends StoreFixture {
@@ -112,19 +111,6 @@ class SafeCopyTest extends StoreFixture {
 
     assertThat(readAll(SHUFFLE)).hasSize(expected.size() - 1).isSubsetOf(expected);
     assertThat(lossReports).hasSize(1);
-  }
-
-  @Test
-  @ExpectedToFail("a known issue; see journal/bug-unread-corruption.md")
-  void aCorruptBlockThatNoReadHasMetIsNoCopy() throws IOException {
-    directories = List.of(firstDisk);
-    List<Block> expected = fillStore();
-    restart();
-
-    corruptBlock();
-    waitForTicks(100);
-
-    assertThat(countSafeCopies(SHUFFLE)).isEqualTo(expected.size() - 1);
   }
 
   @ParameterizedTest

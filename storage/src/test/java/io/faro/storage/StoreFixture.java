@@ -50,6 +50,7 @@ abstract class StoreFixture {
   Duration maxDirtyAge = Duration.ofHours(1);
   Duration checkpointInterval = Duration.ofHours(1);
   Duration maintenanceInterval = Duration.ofMillis(5);
+  Duration scrubDelay = Duration.ofHours(1);
   Duration diskTimeout = Duration.ofHours(1);
 
   private final List<Throwable> taskFailures = new CopyOnWriteArrayList<>();
@@ -86,6 +87,7 @@ abstract class StoreFixture {
             checkpointInterval,
             diskTimeout,
             maintenanceInterval,
+            scrubDelay,
             metadataBytes);
     BlockStore.Listener listener =
         new BlockStore.Listener() {

@@ -97,6 +97,10 @@ public final class ServerMetrics {
         "disk_bandwidth_bytes_per_second",
         "Measured write bandwidth of all writable disks",
         s -> s.storage().diskBytesPerSecond());
+    addGauge(
+        "oldest_unchecked_seconds",
+        "Longest time since a stored byte was written, recovered or verified",
+        s -> s.storage().oldestUncheckedAge().toSeconds());
     addDiskGauge("disk_capacity_bytes", "Size of the file system", DiskStatus::capacityBytes);
     addDiskGauge("disk_free_bytes", "Free bytes of the file system", DiskStatus::freeBytes);
     addDiskGauge("disk_stored_bytes", "Bytes of live blocks", DiskStatus::storedBytes);
@@ -129,6 +133,7 @@ public final class ServerMetrics {
         "restored_bytes",
         "Cached bytes taken over from the previous process",
         s -> s.storage().restoredBytes());
+    addCounter("scrubbed_bytes", "Bytes verified on idle disks", s -> s.storage().scrubbedBytes());
     addCounter("data_losses", "Times that blocks were lost", s -> s.storage().dataLossCount());
   }
 

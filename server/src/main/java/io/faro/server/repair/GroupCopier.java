@@ -8,6 +8,7 @@ import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.server.repair.RepairPolicy.Goal;
 import io.faro.storage.BlockStore;
+import io.faro.storage.GroupKey;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.ReadControl;
 import io.faro.storage.StoredGroup;
@@ -43,6 +44,7 @@ final class GroupCopier {
   private PeerClient.MapHashes hashes;
   private ReadControl listing = ReadControl.SAFE_COPIES;
   private boolean listingIncomplete;
+  private boolean scrubRequested;
   private @Nullable Member unregisteredHolder;
   private String lastProblem = "no live server in another domain";
 
@@ -143,6 +145,7 @@ final class GroupCopier {
 
   private CompletableFuture<Void> copyPage(CopyTracker tracker) {
     return tryPeers(tracker, peer -> findCopies(peer, tracker))
+        .thenRun(() -> scrubLastCopy(tracker))
         .thenCompose(ignored -> tryPeers(tracker, peer -> pushMissing(peer, tracker)))
         .thenRun(
             () -> {
@@ -150,6 +153,14 @@ final class GroupCopier {
                 throw new IllegalStateException(lastProblem);
               }
             });
+  }
+
+  /** The copy may be made from the cache, which says nothing about this server's disk. */
+  private void scrubLastCopy(CopyTracker tracker) {
+    if (!tracker.isComplete() && !leaving && !scrubRequested) {
+      scrubRequested = true;
+      context.store.scrubFirst(new GroupKey(group.applicationId(), group.placement()));
+    }
   }
 
   /** Applies {@code step} to the peers in order until the tracker is complete. Never fails. */

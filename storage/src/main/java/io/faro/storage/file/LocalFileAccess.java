@@ -161,8 +161,18 @@ public final class LocalFileAccess implements FileAccess {
     if (directIo && supportsDirectIo(lockFile)) {
       directIoDirectories.add(directory);
     }
-    boolean readOnly = Files.isRegularFile(lockFile) && !Files.isWritable(lockFile);
-    FileChannel channel = openChannel(lockFile, !readOnly, false);
+    FileChannel channel;
+    boolean readOnly = false;
+    try {
+      channel = openChannel(lockFile, true, false);
+    } catch (IOException e) {
+      // After an error, ext4 refuses writes although its mount and access(2) still permit them.
+      if (!Files.exists(lockFile)) {
+        throw e;
+      }
+      readOnly = true;
+      channel = openChannel(lockFile, false, false);
+    }
     try {
       if (channel.tryLock(0, Long.MAX_VALUE, readOnly) == null) {
         throw new DirectoryLockedException(directory);

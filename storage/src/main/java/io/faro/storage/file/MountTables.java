@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +24,7 @@ record MountTables(Path mountedFile, Path configuredFile) {
   static final MountTables SYSTEM =
       new MountTables(Path.of("/proc/self/mounts"), Path.of("/etc/fstab"));
 
+  private static final int MAX_LINK_DEPTH = 8;
   private static final Pattern OCTAL_ESCAPE = Pattern.compile("\\\\([0-3][0-7]{2})");
 
   /** As {@link FileAccess#findMountPoint}. */
@@ -32,13 +34,38 @@ record MountTables(Path mountedFile, Path configuredFile) {
 
   /** As {@link FileAccess#findAbsentMount}. */
   @Nullable Path findAbsentMount(Path directory) throws IOException {
-    Path existing = directory;
-    while (existing.getParent() != null && !Files.exists(existing)) {
-      existing = existing.getParent();
+    Set<String> mounted = readMountPoints(mountedFile);
+    Set<String> configured = new HashSet<>();
+    for (String entry : readMountPoints(configuredFile)) {
+      try {
+        configured.add(resolveLinks(Path.of("/", entry), mounted, MAX_LINK_DEPTH).toString());
+      } catch (InvalidPathException e) {
+        // The locale cannot encode the entry, so no data directory has that path.
+      }
     }
-    Path realPath = existing.toRealPath().resolve(existing.relativize(directory));
-    Path configured = findEnclosing(realPath, readMountPoints(configuredFile));
-    return findMountPoint(existing).startsWith(configured) ? null : configured;
+    Path realPath = resolveLinks(directory.toAbsolutePath(), mounted, MAX_LINK_DEPTH);
+    Path expected = findEnclosing(realPath, configured);
+    return findEnclosing(realPath, mounted).startsWith(expected) ? null : expected;
+  }
+
+  /**
+   * Follows symbolic links, as mount(8) does. Unlike {@link Path#toRealPath}, it accepts an absent
+   * target, and does not examine a mount point, whose file system may hang.
+   */
+  private static Path resolveLinks(Path path, Set<String> mounted, int maxDepth)
+      throws IOException {
+    Path resolved = path.getRoot();
+    for (Path name : path) {
+      resolved = resolved.resolve(name).normalize();
+      if (maxDepth > 0
+          && !mounted.contains(resolved.toString())
+          && Files.isSymbolicLink(resolved)) {
+        resolved =
+            resolveLinks(
+                resolved.resolveSibling(Files.readSymbolicLink(resolved)), mounted, maxDepth - 1);
+      }
+    }
+    return resolved;
   }
 
   private static Path findEnclosing(Path path, Set<String> mountPoints) {

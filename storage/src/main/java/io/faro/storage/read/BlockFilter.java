@@ -1,5 +1,6 @@
 package io.faro.storage.read;
 
+import io.faro.core.Limits;
 import io.faro.core.block.AttemptSet;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.format.RunSummary;
@@ -8,6 +9,9 @@ import java.util.List;
 
 /** The partitions and attempts that a read selects. Immutable. */
 public final class BlockFilter {
+  public static final BlockFilter ALL =
+      new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
+
   static final int NO_PARTITION = Integer.MAX_VALUE;
 
   /** Strictly ascending; even positions start a range and odd ones end it. */

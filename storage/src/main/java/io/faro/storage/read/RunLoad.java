@@ -2,8 +2,6 @@ package io.faro.storage.read;
 
 import static java.util.Objects.requireNonNull;
 
-import io.faro.core.Limits;
-import io.faro.core.block.AttemptSet;
 import io.faro.storage.buffer.PinnedRun;
 import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.SegmentFiles;
@@ -17,16 +15,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one stored run into memory, in steps that run one at a time and with no lock held. */
 final class RunLoad {
   /** One step reads this fraction of a full run, which bounds how long it delays other work. */
   private static final int STEPS_PER_RUN = 32;
-
-  private static final BlockFilter ALL_BLOCKS =
-      new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
 
   final PinnedRun pin;
   final RunMemory memory;
@@ -60,7 +54,7 @@ final class RunLoad {
   private Selection selectAllEntries(SegmentFiles files) throws IOException {
     Selection entries =
         new IndexSearch(context, new RunPartCache(0), files, pin)
-            .select(ALL_BLOCKS, 0, 0, Integer.MAX_VALUE);
+            .select(BlockFilter.ALL, 0, 0, Integer.MAX_VALUE);
     if (entries.size() != pin.run().getSummary().blockCount()) {
       throw new CorruptDataException("the index of " + pin.run() + " lacks entries");
     }

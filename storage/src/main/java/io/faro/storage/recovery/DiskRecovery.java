@@ -2,7 +2,6 @@ package io.faro.storage.recovery;
 
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
-import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.storage.buffer.PinnedRun;
 import io.faro.storage.catalog.ApplicationEntry;
@@ -45,8 +44,6 @@ import org.jspecify.annotations.Nullable;
  * written after it, and the blocks of any last batch that is not known to be synced.
  */
 final class DiskRecovery {
-  private static final BlockFilter ALL_BLOCKS =
-      new BlockFilter(List.of(0, Limits.MAX_PARTITIONS), AttemptSet.ALL);
 
   /**
    * A run on this disk.
@@ -249,7 +246,7 @@ final class DiskRecovery {
     try (SegmentFiles files = new SegmentFiles(true)) {
       PinnedRun pin = PinnedRun.ofSegment(run, segment, stored.offset());
       IndexSearch index = new IndexSearch(context, new RunPartCache(0), files, pin);
-      Selection all = index.select(ALL_BLOCKS, 0, 0, descriptor.summary().blockCount());
+      Selection all = index.select(BlockFilter.ALL, 0, 0, descriptor.summary().blockCount());
       for (Selection part : all.split(blocks.capacity())) {
         new BlockLoader(context).load(part, files, true, blocks, 0);
       }

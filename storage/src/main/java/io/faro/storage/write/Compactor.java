@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reclaims disk space: deletes segments without live runs, and moves the live runs out of segments
  * that are mostly dead, partly dead on a disk that is short of space, or on a draining, failed or
- * hung disk. Call it with the store lock held.
+ * hung disk. It also writes damaged runs again from the cache. Call it with the store lock held.
  */
 public final class Compactor {
   /** A disk that is short of space copies at most this many live bytes to free one dead byte. */
@@ -138,7 +138,9 @@ public final class Compactor {
   private boolean relocateFirstDue(Predicate<Run> filter, int maxRunCount) {
     for (Disk disk : disks.getDisks()) {
       for (Segment segment : segments.getSegments(disk)) {
-        if (needsRelocation(segment) && relocateRuns(segment, filter, maxRunCount)) {
+        if ((segment.hasDamagedRun()
+                && relocateRuns(segment, Compactor::isDamagedAndCached, maxRunCount))
+            || (needsRelocation(segment) && relocateRuns(segment, filter, maxRunCount))) {
           return true;
         }
       }
@@ -149,6 +151,10 @@ public final class Compactor {
   /** Returns whether a read of {@code run} is expected to succeed. */
   private static boolean isIntact(Run run) {
     return !run.isUnreadable() && (run.getMemory() != null || run.getDamage() == Run.Damage.NONE);
+  }
+
+  private static boolean isDamagedAndCached(Run run) {
+    return run.getDamage() != Run.Damage.NONE && run.getMemory() != null;
   }
 
   private boolean isShortOfSpace(Disk disk) {

@@ -92,6 +92,10 @@ public final class Flusher {
     this.stopping = stopping;
   }
 
+  public boolean isFlushingAhead() {
+    return flushingAhead;
+  }
+
   /** Sets whether a restart is near, so that all spare bandwidth goes to dirty runs. */
   public void setFlushingAhead(boolean enabled) {
     if (enabled && !flushingAhead) {

@@ -72,4 +72,16 @@ class LocalFileAccessTest {
           .isInstanceOf(DirectoryLockedException.class);
     }
   }
+
+  @Test
+  void locksADirectoryWhoseLockFileOnlyAppearsWritable(@TempDir Path directory) throws IOException {
+    // As on ext4 after an error, access(2) permits writing and open(2) refuses it.
+    assertThat(Files.createDirectory(directory.resolve("lock"))).isWritable();
+    FileAccess files = new LocalFileAccess(true);
+
+    try (Closeable ignored = files.lockDirectory(directory)) {
+      assertThatThrownBy(() -> files.lockDirectory(directory))
+          .isInstanceOf(DirectoryLockedException.class);
+    }
+  }
 }

@@ -49,4 +49,22 @@ class MountTablesTest {
 
     assertThat(tables.findAbsentMount(disk)).isNull();
   }
+
+  @Test
+  void followsSymbolicLinksInConfiguredMountPoints() throws IOException {
+    Path link = Files.createSymbolicLink(root.resolve("link"), disk.getFileName());
+    Path danglingLink = Files.createSymbolicLink(root.resolve("dangling"), Path.of("link/../ssd2"));
+    Path cycle = Files.createSymbolicLink(root.resolve("cycle"), Path.of("cycle"));
+    Files.writeString(
+        tables.configuredFile(),
+        "/dev/a %s xfs\n/dev/b %s xfs\n/dev/c %s xfs\n/dev/d none swap\n"
+            .formatted(link, danglingLink, cycle));
+
+    assertThat(tables.findAbsentMount(disk.resolve("faro"))).isEqualTo(disk);
+    assertThat(tables.findAbsentMount(link.resolve("faro"))).isEqualTo(disk);
+    assertThat(tables.findAbsentMount(danglingLink)).isEqualTo(disk.resolveSibling("ssd2"));
+
+    Files.writeString(tables.mountedFile(), "/dev/a " + escapedDisk + " xfs rw 0 0\n");
+    assertThat(tables.findAbsentMount(link.resolve("faro"))).isNull();
+  }
 }

@@ -362,6 +362,7 @@ final class SimulatedCluster {
             Duration.ofSeconds(draw(List.of(3, 30))),
             Duration.ofSeconds(20),
             Duration.ofMillis(500),
+            /* scrubDelay= */ Duration.ofSeconds(30),
             /* metadataBytes= */ 1L << 30);
     return new ServerSettings(
         name,

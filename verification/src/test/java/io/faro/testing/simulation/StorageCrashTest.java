@@ -52,6 +52,7 @@ class StorageCrashTest {
           Duration.ofSeconds(1),
           Duration.ofSeconds(20),
           Duration.ofMillis(200),
+          /* scrubDelay= */ Duration.ofSeconds(30),
           /* metadataBytes= */ 1L << 30);
 
   @ParameterizedTest
