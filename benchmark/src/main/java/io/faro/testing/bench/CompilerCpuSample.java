@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /** The CPU time of the JIT compiler threads of other JVMs, from Linux's {@code /proc}. */
-record CompilerCpuSample(Map<Path, Long> nanosByThread) {
-  static CompilerCpuSample take(List<Long> pids) {
+public record CompilerCpuSample(Map<Path, Long> nanosByThread) {
+  public static CompilerCpuSample take(List<Long> pids) {
     Map<Path, Long> nanosByThread = new HashMap<>();
     for (long pid : pids) {
       try (DirectoryStream<Path> threads =
@@ -25,7 +25,7 @@ record CompilerCpuSample(Map<Path, Long> nanosByThread) {
   }
 
   /** It omits threads that have ended, which a JVM starts only while its first ones are busy. */
-  double computeSecondsSince(CompilerCpuSample earlier) {
+  public double computeSecondsSince(CompilerCpuSample earlier) {
     return nanosByThread.entrySet().stream()
             .mapToLong(
                 entry -> entry.getValue() - earlier.nanosByThread.getOrDefault(entry.getKey(), 0L))

@@ -5,6 +5,7 @@ import ch.qos.logback.classic.Logger;
 import io.faro.cli.config.Logging;
 import io.faro.core.config.Values;
 import io.faro.testing.bench.control.ControlPlaneScenario;
+import io.faro.testing.bench.fanout.FanOutScenario;
 import io.faro.testing.bench.upgrade.MergeCommand;
 import io.faro.testing.bench.upgrade.UpgradeScenario;
 import io.faro.testing.bench.wide.WideShuffleScenario;
@@ -39,6 +40,7 @@ import picocli.CommandLine.Command;
       SlowRestartScenario.class,
       ThroughputScenario.class,
       WideShuffleScenario.class,
+      FanOutScenario.class,
       HotPartitionScenario.class,
       RecoveryScenario.class,
       LargeBufferScenario.class,

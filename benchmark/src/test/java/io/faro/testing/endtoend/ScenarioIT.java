@@ -64,6 +64,23 @@ class ScenarioIT {
         .allSatisfy(name -> assertThat(report.get(name).asDouble()).as(name).isPositive());
   }
 
+  @Test
+  void fanOutLoadSurvivesStallAndCrash() throws IOException {
+    JsonNode report =
+        runScenario(
+            "fan-out",
+            "--parts=stall,crash",
+            "--servers=20",
+            "--applications=5",
+            "--mb-per-s=2",
+            "--period=3s",
+            "--warm-up=1s",
+            "--stall=2s");
+
+    assertThat(report.get("max_sockets").asInt()).isGreaterThanOrEqualTo(3);
+    assertThat(report.get("repaired_bytes_ratio").asDouble()).isPositive();
+  }
+
   /** Returns the report of a scenario, after asserting that every job gave the right answer. */
   private static JsonNode runScenario(String... arguments) throws IOException {
     StringWriter output = new StringWriter();
