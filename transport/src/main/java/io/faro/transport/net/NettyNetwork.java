@@ -19,7 +19,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
@@ -28,15 +27,12 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** TCP through Netty, with epoll where it is available. Its threads are daemons. */
 public final class NettyNetwork implements Network {
-  private static final int RESOLVER_THREAD_COUNT = 4;
   private static final int ACCEPT_BACKLOG = 16_384;
 
   /** Other users of direct memory cannot free the idle buffers, so these take at most an eighth. */
@@ -51,11 +47,6 @@ public final class NettyNetwork implements Network {
 
   private final HostResolver hosts =
       new HostResolver(NettyNetwork::findAddress, NettyNetwork::hasFreeDescriptor);
-
-  /** Name lookups block, so they must not run on an I/O thread. */
-  private final ExecutorService resolver =
-      Executors.newFixedThreadPool(
-          RESOLVER_THREAD_COUNT, new DefaultThreadFactory("faro-resolver", true));
 
   /** Creates a network whose {@code threadCount} I/O threads start on demand. */
   public NettyNetwork(int threadCount, Tls tls) {
@@ -82,7 +73,6 @@ public final class NettyNetwork implements Network {
     try {
       channel = newChannel();
     } catch (ChannelException e) {
-      hosts.recordShortage();
       failConnection(address, handlerFactory, Objects.requireNonNullElse(e.getCause(), e));
       return;
     }
@@ -99,7 +89,7 @@ public final class NettyNetwork implements Network {
               NettyStream stream = new NettyStream(channel, address::toString);
               tls.addClientHandler(channel, address);
               stream.attach(handlerFactory, !tls.isEnabled());
-              resolver.execute(() -> resolveAndConnect(address, channel, stream));
+              resolveAndConnect(address, channel, stream);
             });
   }
 
@@ -131,30 +121,37 @@ public final class NettyNetwork implements Network {
 
   private void resolveAndConnect(Address address, Channel channel, NettyStream stream) {
     String host = address.ipAddress().isEmpty() ? address.host() : address.ipAddress();
-    InetAddress resolved;
-    try {
-      boolean isLiteral = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
-      resolved = isLiteral ? findAddress(host) : hosts.resolve(host);
-    } catch (UnknownHostException e) {
-      stream.getLoop().execute(() -> stream.fail(new UnknownHostException("unknown host " + host)));
-      return;
-    }
-    stream
-        .getLoop()
-        .execute(
-            () -> {
-              if (resolved == null) {
-                stream.failForDescriptor("cannot look up " + host + ": Too many open files");
+    hosts
+        .resolve(host)
+        .whenCompleteAsync(
+            (result, failure) -> {
+              if (failure == null) {
+                connectChannel(channel, stream, result, address.port());
+              } else if (failure instanceof HostResolver.NoDescriptorException) {
+                stream.failForDescriptor(Futures.describeFailure(failure));
+              } else {
+                stream.fail(failure);
+              }
+            },
+            stream.getLoop());
+  }
+
+  private static void connectChannel(
+      Channel channel, NettyStream stream, HostResolver.Result host, int port) {
+    channel
+        .connect(new InetSocketAddress(host.address(), port))
+        .addListener(
+            connection -> {
+              if (connection.isSuccess()) {
                 return;
               }
-              channel
-                  .connect(new InetSocketAddress(resolved, address.port()))
-                  .addListener(
-                      connection -> {
-                        if (!connection.isSuccess()) {
-                          stream.fail(connection.cause());
-                        }
-                      });
+              stream.fail(
+                  host.staleCause().isEmpty()
+                      ? connection.cause()
+                      : new IOException(
+                          "%s, and its last address failed: %s"
+                              .formatted(
+                                  host.staleCause(), Futures.describeFailure(connection.cause()))));
             });
   }
 
@@ -216,7 +213,7 @@ public final class NettyNetwork implements Network {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(1, TimeUnit.SECONDS);
-    resolver.shutdown();
+    hosts.close();
     allocator.close();
   }
 }
