@@ -202,6 +202,11 @@ final class TestCluster implements AutoCloseable {
         serverId, Principal.ofApplication(APPLICATION_ID), new ObservedNetwork(network, observer));
   }
 
+  TestClient connectWithEarlierHandshake(int serverId) {
+    return connect(
+        serverId, Principal.ofApplication(APPLICATION_ID), new EarlierHandshakeNetwork(network));
+  }
+
   private TestClient connect(int serverId, Principal principal, Network clientNetwork) {
     List<ServerPhase> notices = new CopyOnWriteArrayList<>();
     RpcConnection connection =

@@ -2,6 +2,7 @@ package io.faro.coordinator.raft;
 
 import io.faro.coordinator.proto.PeerIdentity;
 import io.faro.core.Checksums;
+import io.faro.core.FeatureLevel;
 import io.faro.core.LocalFiles;
 import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
@@ -55,7 +56,14 @@ final class DataDirectory implements AutoCloseable {
       throw new ConfigurationException(
           file + " is corrupt; erase data-dir, and the coordinator rejoins its group");
     }
-    return Optional.of(PeerIdentity.parseFrom(ByteBuffer.wrap(content, 0, length)));
+    PeerIdentity stored = PeerIdentity.parseFrom(ByteBuffer.wrap(content, 0, length));
+    PeerIdentity identity = stored.hasEnclosed() ? stored.getEnclosed() : stored;
+    if (identity.getFeatureLevel() > FeatureLevel.LATEST.getNumber()) {
+      throw new ConfigurationException(
+          "data-dir %s has feature level %d, and this version supports only %d; start the version that wrote it"
+              .formatted(path, identity.getFeatureLevel(), FeatureLevel.LATEST.getNumber()));
+    }
+    return Optional.of(identity);
   }
 
   /** Replaces the identity atomically and durably. */
@@ -68,8 +76,23 @@ final class DataDirectory implements AutoCloseable {
     LocalFiles.replaceContent(path.resolve(IDENTITY_FILE), encodeIdentity(identity));
   }
 
+  /** See {@code PeerIdentity.enclosed}. */
+  private static PeerIdentity encloseIdentity(PeerIdentity identity) {
+    FeatureLevel level = FeatureLevel.fromNumber(identity.getFeatureLevel());
+    if (level == FeatureLevel.V0_2_1) {
+      return identity;
+    }
+    // UUID.fromString quotes at most 36 characters.
+    String hint = "start version " + level.getVersion() + " or later";
+    return PeerIdentity.newBuilder()
+        .setGroupId(hint)
+        .setAddress("feature level %d (%s)".formatted(level.getNumber(), hint))
+        .setEnclosed(identity)
+        .build();
+  }
+
   private static byte[] encodeIdentity(PeerIdentity identity) {
-    byte[] message = identity.toByteArray();
+    byte[] message = encloseIdentity(identity).toByteArray();
     return ByteBuffer.allocate(message.length + Integer.BYTES)
         .put(message)
         .putInt(Checksums.computeCrc32c(message, message.length))

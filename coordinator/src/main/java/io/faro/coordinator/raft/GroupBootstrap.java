@@ -79,6 +79,7 @@ public final class GroupBootstrap {
       Platform platform, Address address, StateSnapshot state) {
     return newIdentity(platform, newUuid(platform), address.toString())
         .setInitialState(state)
+        .setFeatureLevel(ClusterState.fromSnapshot(state).getFeatureLevel().getNumber())
         .build();
   }
 

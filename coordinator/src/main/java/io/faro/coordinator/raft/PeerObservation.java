@@ -14,6 +14,7 @@ final class PeerObservation {
   private PeerState lastResponse = PeerState.getDefaultInstance();
   private String failure = "not polled yet";
   private @Nullable RaftPosition witnessedPosition;
+  private @Nullable PeerState refusedResponse;
   private long lastPollNanos;
 
   synchronized void recordResponse(PeerState response, long nowNanos) {
@@ -30,6 +31,16 @@ final class PeerObservation {
   /** A refused connection fails at once and leaves no gap; a silent peer does leave one. */
   synchronized void recordFailure(String reason, long nowNanos) {
     recordPoll(reason, nowNanos);
+  }
+
+  /** A peer of an unsupported version counts as unreachable. */
+  synchronized void recordRefusal(PeerState response, String reason, long nowNanos) {
+    recordPoll(reason, nowNanos);
+    refusedResponse = response;
+  }
+
+  synchronized Optional<PeerState> findRefusedResponse() {
+    return Optional.ofNullable(refusedResponse);
   }
 
   /** Returns the answer to the last poll, or empty if that poll failed. */
@@ -54,6 +65,7 @@ final class PeerObservation {
   private void recordPoll(String pollFailure, long nowNanos) {
     witnessedPosition = findWitnessedPosition(nowNanos).orElse(null);
     failure = pollFailure;
+    refusedResponse = null;
     lastPollNanos = nowNanos;
   }
 }

@@ -11,6 +11,7 @@ import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.ReplicatedLog;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.Version;
 import io.faro.core.config.ConfigurationException;
 import io.faro.core.runtime.EventLoop;
@@ -90,7 +91,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private volatile boolean removed;
   private volatile @Nullable RaftMember member;
   private volatile List<String> silentAddresses = List.of();
-  private boolean initialStateStored;
+
+  /** The content of the identity file once {@link #identityWrite} is done. */
+  private volatile PeerIdentity storedIdentity = PeerIdentity.getDefaultInstance();
+
+  private CompletableFuture<Void> identityWrite = CompletableFuture.completedFuture(null);
   private boolean closed;
   private long pollCount;
 
@@ -115,7 +120,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         new PeerMonitor(
             platform,
             new ConnectionPool(client, loop, Notification.Listener.NONE),
-            address.toString());
+            address.toString(),
+            () -> getFeatureLevel());
     this.groupManager = new GroupManager(loop, monitor, () -> getMember(), () -> describeSelf());
   }
 
@@ -132,9 +138,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             PeerMethods.APPEND_ENTRIES,
             PeerMethods.INSTALL_SNAPSHOT,
             PeerMethods.START_ELECTION)) {
-      service.handle(
-          method,
-          call -> handleBlocking(call, () -> getMember().receive(method, call.getRequest())));
+      service.handle(method, call -> handleBlocking(call, () -> receiveMessage(method, call)));
     }
     service.handle(
         PeerMethods.JOIN, call -> handleBlocking(call, () -> joinGroup(call.getRequest())));
@@ -253,7 +257,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
           directory);
       started.close();
     } else {
-      initialStateStored = identity.hasInitialState();
+      storedIdentity = identity;
       member = started;
     }
   }
@@ -270,6 +274,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       LOG.info("Joining Raft group {} as peer {}", identity.getGroupId(), identity.getPeerId());
       try {
         directory.writeIdentity(identity);
+        storedIdentity = identity;
         RaftMember started = new RaftMember(directory, identity, monitor::call);
         started.getGate().offerFloor(VoteGate.EMPTY_POSITION);
         member = started;
@@ -307,6 +312,13 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       requesterAddresses.clear();
     }
     monitor.poll(addresses);
+    monitor
+        .findUnsupportedLeader(current.getIdentity().getGroupId())
+        .ifPresent(
+            address ->
+                listener.onFailed(
+                    new ConfigurationException(
+                        Version.describeUpgradePath("the leading coordinator " + address))));
     if (!removed && leader.filter(PeerState::getRequesterRemoved).isPresent()) {
       removed = true;
       listener.onRemoved(current.getStateMachine().getApplicationCount());
@@ -330,9 +342,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
           leader
               .<List<String>>map(PeerState::getVoterAddressesList)
               .orElseGet(current::listVoterAddresses));
-    } else if (initialStateStored && current.getStateMachine().hasCluster()) {
-      discardInitialState(current.getIdentity());
     }
+    updateIdentity(current);
   }
 
   private void handOverIfCutOff(RaftMember current) {
@@ -378,17 +389,51 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     current.getGate().recordOwnPosition(current.getPosition());
   }
 
-  /** Without its initial state, an identity whose log is lost cannot start the group again. */
-  private void discardInitialState(PeerIdentity identity) {
-    initialStateStored = false;
-    receiverExecutor.execute(
-        () -> {
-          try {
-            directory.writeIdentity(identity.toBuilder().clearInitialState().build());
-          } catch (IOException e) {
-            listener.onFailed(e);
-          }
-        });
+  /**
+   * Records the log's feature level, and discards the initial state, without which an identity
+   * whose log is lost cannot start the group again.
+   */
+  private void updateIdentity(RaftMember current) {
+    PeerIdentity.Builder builder = storedIdentity.toBuilder();
+    if (!FeatureLevel.fromNumber(builder.getFeatureLevel()).isAtLeast(getFeatureLevel())) {
+      builder.setFeatureLevel(getFeatureLevel().getNumber());
+    }
+    if (current.getGate().isCaughtUp() && current.getStateMachine().hasCluster()) {
+      builder.clearInitialState();
+    }
+    PeerIdentity identity = builder.build();
+    if (identityWrite.isDone() && !identity.equals(storedIdentity)) {
+      storedIdentity = identity;
+      identityWrite =
+          CompletableFuture.runAsync(
+              () -> {
+                try {
+                  directory.writeIdentity(identity);
+                } catch (IOException e) {
+                  listener.onFailed(e);
+                }
+              },
+              receiverExecutor);
+    }
+  }
+
+  /** The file has the level even before the log is applied. */
+  private FeatureLevel getFeatureLevel() {
+    RaftMember current = member;
+    FeatureLevel storedLevel = FeatureLevel.fromNumber(storedIdentity.getFeatureLevel());
+    return current == null
+        ? storedLevel
+        : storedLevel.max(current.getStateMachine().getFeatureLevel());
+  }
+
+  private RaftMessage receiveMessage(
+      Method<RaftMessage, RaftMessage> method, Call<RaftMessage, RaftMessage> call)
+      throws IOException {
+    FeatureLevel level = getFeatureLevel();
+    if (!call.getSession().getFeatureLevel().isAtLeast(level)) {
+      throw new IOException(PeerMonitor.describeRequirement(level));
+    }
+    return getMember().receive(method, call.getRequest());
   }
 
   private PeerState handlePoll(PeerStateRequest request) {

@@ -4,6 +4,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.faro.coordinator.proto.ChangeBatch;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.core.FeatureLevel;
 import io.faro.core.LocalFiles;
 import java.io.File;
 import java.io.IOException;
@@ -48,6 +49,10 @@ final class RaftStateMachine extends BaseStateMachine {
 
   synchronized StateSnapshot getSnapshot() {
     return state.toSnapshot();
+  }
+
+  synchronized FeatureLevel getFeatureLevel() {
+    return state.getFeatureLevel();
   }
 
   synchronized boolean hasCluster() {

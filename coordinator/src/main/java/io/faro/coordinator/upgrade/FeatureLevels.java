@@ -55,9 +55,20 @@ public final class FeatureLevels {
     }
   }
 
+  /** Throws if processes that restart with {@code version} would be refused. */
+  void checkTargetVersion(String version) {
+    FeatureLevel level = state.getFeatureLevel();
+    if (level.excludesVersion(version)) {
+      throw Checks.newPreconditionFailure(
+          "the cluster cannot go back to version %s, because its feature level %d requires %s or later; name one with 'faro upgrade start --target-version'"
+              .formatted(version, level.getNumber(), level.getVersion()));
+    }
+  }
+
   boolean supportsClusterLevel(RegisterServerRequest registration) {
     return FeatureLevel.fromNumber(registration.getMaxFeatureLevel())
-        .isAtLeast(state.getFeatureLevel());
+            .isAtLeast(state.getFeatureLevel())
+        && !state.getFeatureLevel().excludesVersion(registration.getVersion());
   }
 
   /** Raises the level to the highest that this leader and every server that is not dead support. */

@@ -76,6 +76,7 @@ public final class UpgradeCommands {
     String targetVersion = request.getTargetVersion();
     if (!targetVersion.isEmpty()) {
       Checks.checkVersion(targetVersion);
+      featureLevels.checkTargetVersion(targetVersion);
     }
     if (request.getRequestId().equals(state.getUpgrade().getRequestId())) {
       return;
@@ -171,6 +172,7 @@ public final class UpgradeCommands {
       throw Checks.newPreconditionFailure(
           "no earlier version is recorded; name one with 'faro upgrade start --target-version'");
     }
+    featureLevels.checkTargetVersion(version);
     List<UpgradeStep> steps = planRollback(previous, version);
     boolean unchanged =
         steps.stream().allMatch(step -> step.getFromVersion().equals(version) && !step.getRetry());

@@ -101,6 +101,27 @@ class FeatureLevelTest {
     assertLevel(FeatureLevel.V0_2_1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  void serverBefore021IsRefusedAtEveryLevel(String version) {
+    server.version = version;
+    server.start();
+    cluster.runSeconds(1);
+
+    assertThat(server.refusal).hasMessageContainingAll(version, "0.2.1 or later");
+  }
+
+  @Test
+  void upgradeToAVersionBelowTheLevelIsRefused() {
+    upgradeCluster();
+    runCommand(UpgradeCommands::finalizeUpgrade);
+    StartUpgradeRequest request =
+        StartUpgradeRequest.newBuilder().setRequestId("back").setTargetVersion("0.2.1").build();
+
+    assertThatThrownBy(() -> runCommand(commands -> commands.startUpgrade(request)))
+        .hasMessageContaining("requires 0.3.0 or later");
+  }
+
   private void upgradeCluster() {
     StartUpgradeRequest request =
         StartUpgradeRequest.newBuilder().setRequestId("request").setTargetVersion("2").build();

@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.faro.coordinator.proto.PeerIdentity;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.config.ConfigurationException;
 import io.faro.core.runtime.Platform;
 import io.faro.core.runtime.SystemPlatform;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,30 @@ class GroupBootstrapTest {
   void emptyDirectoryCannotBeRecovered() {
     assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
         .hasMessageContaining("holds no cluster state");
+  }
+
+  @Test
+  void identityOfANewClusterIsUnusableForEarlierReleases() throws IOException {
+    createCluster();
+    byte[] content = Files.readAllBytes(directory.resolve("identity"));
+    PeerIdentity stored =
+        PeerIdentity.parseFrom(Arrays.copyOf(content, content.length - Integer.BYTES));
+
+    assertThat(stored.getAddress()).contains("start version 0.3.0 or later");
+    assertThat(stored.getGroupId()).contains("start version 0.3.0 or later");
+  }
+
+  @Test
+  void identityOfALaterFeatureLevelIsRefused() throws IOException {
+    createCluster();
+    try (DataDirectory opened = DataDirectory.open(directory)) {
+      opened.writeIdentity(
+          opened.readIdentity().orElseThrow().toBuilder()
+              .setFeatureLevel(FeatureLevel.LATEST.getNumber() + 1)
+              .build());
+    }
+    assertThatThrownBy(() -> GroupBootstrap.recoverCluster(platform, directory, ADDRESS))
+        .hasMessageContaining("start the version that wrote it");
   }
 
   @Test

@@ -48,6 +48,9 @@ public final class ApplicationTable {
   /** Throws unless {@code call} may access a live {@code applicationId}, and renews its lease. */
   public synchronized void authorize(Call<?, ?> call, long applicationId) {
     call.checkAccess(applicationId);
+    if (isFromApplication(call)) {
+      ClientVersionCheck.checkClient(call);
+    }
     if (endedIds.contains(applicationId)
         || (isFromApplication(call) && deletions.hasEnded(applicationId))) {
       throw new RpcException(

@@ -45,27 +45,36 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Opens the data directories of a cluster that ran version 0.1.0: one coordinator, and two servers
- * with two disks each. Application 1 wrote {@link #getContent} to shuffles 0 to 2, of which 1 and 2
- * have several groups, and deleted shuffle 2.
+ * Opens the data directories of a cluster that ran an earlier release: one coordinator, and two
+ * servers with two disks each. One application wrote {@link #getContent} to shuffles 0 to 2, of
+ * which 1 and 2 have several groups, and deleted shuffle 2.
  */
+@ParameterizedClass
+@CsvSource({"0.1.0, 1", "0.2.0, 1799557584193", "0.2.1, 1886972921191071"})
 class PreviousReleaseDataTest {
-  private static final long APPLICATION_ID = 1;
   private static final int ATTEMPT_COUNT = 4;
   private static final int PARTITION_COUNT = 12;
 
   private final Platform platform = new SystemPlatform();
   private final KeyRing keyRing = KeyRing.generate(platform.getRandom());
+  private final String version;
+  private final long applicationId;
   @TempDir Path directory;
+
+  PreviousReleaseDataTest(String version, long applicationId) {
+    this.version = version;
+    this.applicationId = applicationId;
+  }
 
   @BeforeEach
   void unpackDirectories() throws IOException {
     try (ZipInputStream archive =
-        new ZipInputStream(getClass().getResourceAsStream("/golden/cluster-0.1.0.zip"))) {
+        new ZipInputStream(getClass().getResourceAsStream("/golden/cluster-" + version + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path file = directory.resolve(entry.getName());
         Files.createDirectories(file.getParent());
@@ -120,7 +129,7 @@ class PreviousReleaseDataTest {
     assertThat(state.getApplications())
         .map(application -> application.getRegistration().getName())
         .containsExactly("golden");
-    assertThat(state.getDeletions(APPLICATION_ID)).containsOnlyKeys(2);
+    assertThat(state.getDeletions(applicationId)).containsOnlyKeys(2);
   }
 
   /**
@@ -168,7 +177,7 @@ class PreviousReleaseDataTest {
         ShuffleHandle.create(
             new ShuffleSpec(shuffleId, PARTITION_COUNT, 0, Durability.REPLICATED),
             List.of(List.of(member.serverId())),
-            keyRing.issue(Principal.ofApplication(APPLICATION_ID)),
+            keyRing.issue(Principal.ofApplication(applicationId)),
             clusterMap.getVersion(),
             ProtoConversions.encodeClusterMap(clusterMap));
     ReadRequest.Builder request = ReadRequest.newBuilder();
