@@ -1,62 +1,45 @@
 package io.faro.spark.driver;
 
-import java.util.HashMap;
+import io.faro.spark.compat.SparkVersions;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.apache.spark.scheduler.SparkListener;
-import org.apache.spark.scheduler.SparkListenerStageCompleted;
-import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
-import org.apache.spark.scheduler.StageInfo;
 import org.apache.spark.scheduler.dynalloc.ExecutorMonitor;
+import scala.Option;
 
 /**
  * Limits dynamic allocation's shuffle tracking to the shuffles that have fallen back. Spark keeps
- * every executor that has run a map task, so this reports each shuffle in Faro as removed from the
- * executors. Confined to its listener thread.
+ * every executor that has run a map task, so this removes each shuffle in Faro from the executor's
+ * tracker as soon as the monitor has added it.
+ *
+ * <p>It must listen on the executor management queue, whose thread owns the monitor's state and
+ * passes each event to the monitor first.
  */
 final class ExecutorReleaser extends SparkListener {
-  /** Each report visits every executor. */
-  private static final long REPORT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
-
-  private record RunningStage(StageInfo info, long nextReportNanos) {}
-
   private final ShuffleRegistry shuffles;
-  private final ExecutorMonitor monitor;
-  private final Map<Integer, RunningStage> runningStages = new HashMap<>();
+  private final Map<?, ?> trackersByExecutorId;
+  private final scala.collection.Map<Object, Object> shuffleIdsByStageId;
 
+  @SuppressWarnings("unchecked") // Both the keys and the values are boxed integers.
   ExecutorReleaser(ShuffleRegistry shuffles, ExecutorMonitor monitor) {
     this.shuffles = shuffles;
-    this.monitor = monitor;
-  }
-
-  @Override
-  public void onStageSubmitted(SparkListenerStageSubmitted event) {
-    StageInfo info = event.stageInfo();
-    runningStages.put(info.stageId(), new RunningStage(info, System.nanoTime()));
+    this.trackersByExecutorId = SparkVersions.getField(monitor, "executors", Map.class);
+    this.shuffleIdsByStageId =
+        SparkVersions.getField(monitor, "stageToShuffleID", scala.collection.Map.class);
   }
 
   @Override
   public void onTaskEnd(SparkListenerTaskEnd task) {
-    RunningStage stage = runningStages.get(task.stageId());
-    long nowNanos = System.nanoTime();
-    if (stage != null && nowNanos - stage.nextReportNanos() >= 0) {
-      runningStages.put(
-          task.stageId(), new RunningStage(stage.info(), nowNanos + REPORT_INTERVAL_NANOS));
-      releaseExecutors(stage.info());
+    Option<Object> shuffleId = shuffleIdsByStageId.get(task.stageId());
+    if (shuffleId.isDefined()
+        && !isBuiltIn((Integer) shuffleId.get())
+        && trackersByExecutorId.get(task.taskInfo().executorId())
+            instanceof ExecutorMonitor.Tracker tracker) {
+      tracker.removeShuffle((Integer) shuffleId.get());
     }
   }
 
-  @Override
-  public void onStageCompleted(SparkListenerStageCompleted event) {
-    runningStages.remove(event.stageInfo().stageId());
-    releaseExecutors(event.stageInfo());
-  }
-
-  private void releaseExecutors(StageInfo stage) {
-    shuffles
-        .findOutputOf(stage)
-        .filter(shuffle -> !shuffle.getPlacer().isBuiltIn())
-        .ifPresent(shuffle -> monitor.shuffleCleaned(shuffle.getId()));
+  private boolean isBuiltIn(int shuffleId) {
+    return shuffles.findShuffle(shuffleId).filter(found -> found.getPlacer().isBuiltIn()).isPresent();
   }
 }
