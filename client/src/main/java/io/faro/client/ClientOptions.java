@@ -56,7 +56,14 @@ public final class ClientOptions {
           "write.buffer-size",
           Values.newSizeParser("1m", "1g"),
           "32m",
-          "Off-heap memory of one map attempt, from 1m to 1g: half collects blocks, and half holds unacknowledged pushes. Attempts use less when together they exceed a quarter of the direct memory limit.");
+          "Off-heap memory of one map attempt, from 1m to 1g: half collects blocks, and half holds unacknowledged pushes.");
+
+  public static final Option<Long> WRITE_TOTAL_BUFFER_SIZE =
+      new Option<>(
+          "write.total-buffer-size",
+          Values.newSizeParser("1m", "64g"),
+          null,
+          "Off-heap memory of all map attempts of a process, from 1m to 64g. Beyond it, each gets an equal share. The default is a quarter of the direct memory limit; [in Spark](spark.md#memory-and-local-disk), it follows the memory overhead.");
 
   public static final Option<Duration> WRITE_TIMEOUT =
       new Option<>(
@@ -77,7 +84,7 @@ public final class ClientOptions {
           "read.total-buffer-size",
           Values.newSizeParser("1m", "64g"),
           null,
-          "Off-heap memory for the blocks of all reads of a process, from 1m to 64g. Beyond it, reads do not prefetch. The default is a quarter of the maximum heap size, at most 256m.");
+          "Off-heap memory for the blocks of all reads of a process, from 1m to 64g. Beyond it, reads do not prefetch. The default is a quarter of the maximum heap size, at most 256m; [in Spark](spark.md#memory-and-local-disk), it follows the memory overhead.");
 
   public static final Option<Duration> READ_TIMEOUT =
       new Option<>(
@@ -107,6 +114,7 @@ public final class ClientOptions {
           DURABILITY,
           REPLICATION,
           WRITE_BUFFER_SIZE,
+          WRITE_TOTAL_BUFFER_SIZE,
           WRITE_TIMEOUT,
           READ_BUFFER_SIZE,
           READ_TOTAL_BUFFER_SIZE,

@@ -2,6 +2,7 @@ package io.faro.client;
 
 import io.faro.core.Limits;
 import io.faro.core.config.Configuration;
+import io.netty.util.internal.PlatformDependent;
 import java.time.Duration;
 import java.util.Map;
 
@@ -72,8 +73,13 @@ public record ClientSettings(
         configuration.get(ClientOptions.REPLICATION));
   }
 
+  /** Reads, idle buffers and the engine use the same direct memory. */
+  public static long computeDefaultTotalWriteBufferBytes() {
+    return PlatformDependent.maxDirectMemory() / 4;
+  }
+
   /** The JVM's default limit of off-heap buffers is the maximum heap size. */
-  private static long computeDefaultTotalReadBufferBytes() {
+  public static long computeDefaultTotalReadBufferBytes() {
     return Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 4);
   }
 }

@@ -96,8 +96,12 @@ public final class FaroClient implements AutoCloseable {
         configuration
             .find(ClientOptions.IO_THREADS)
             .orElse(Math.min(MAX_DEFAULT_IO_THREADS, Runtime.getRuntime().availableProcessors()));
-    Network network =
-        new NettyNetwork(ioThreadCount, Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)));
+    long totalWriteBytes =
+        configuration
+            .find(ClientOptions.WRITE_TOTAL_BUFFER_SIZE)
+            .orElse(ClientSettings.computeDefaultTotalWriteBufferBytes());
+    Tls tls = Tls.forClient(configuration.find(TlsOptions.TRUST_FILE));
+    Network network = NettyNetwork.createCompact(ioThreadCount, tls, totalWriteBytes / 2);
     Platform platform = new SystemPlatform();
     EventLoop loop = platform.newEventLoop("client");
     return new FaroClient(
@@ -106,7 +110,7 @@ public final class FaroClient implements AutoCloseable {
         loop,
         settings,
         new ClientListener() {},
-        new WriteMemory(settings.writeBufferBytes()),
+        new WriteMemory(settings.writeBufferBytes(), totalWriteBytes),
         true);
   }
 

@@ -48,7 +48,8 @@ public final class FaroShuffleManager extends SortShuffleManager {
   public FaroShuffleManager(SparkConf conf, boolean isDriver) {
     super(conf);
     this.conf = conf;
-    this.options = SparkSettings.parseOptions(conf);
+    this.options =
+        isDriver ? SparkSettings.parseOptions(conf) : SparkSettings.parseExecutorOptions(conf);
     if (isDriver) {
       SparkSettings.checkDriver(conf, options);
     }

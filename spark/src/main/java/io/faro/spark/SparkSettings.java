@@ -25,7 +25,19 @@ final class SparkSettings {
   }
 
   static Configuration parseOptions(SparkConf conf) {
-    Map<String, String> entries = new HashMap<>();
+    return parseOptions(conf, Map.of());
+  }
+
+  /** The buffers' defaults follow the executor's memory overhead. */
+  static Configuration parseExecutorOptions(SparkConf conf) {
+    Runtime runtime = Runtime.getRuntime();
+    return parseOptions(
+        conf,
+        BufferSizes.computeDefaults(conf, runtime.maxMemory(), runtime.availableProcessors()));
+  }
+
+  private static Configuration parseOptions(SparkConf conf, Map<String, String> defaults) {
+    Map<String, String> entries = new HashMap<>(defaults);
     for (Tuple2<String, String> entry : conf.getAllWithPrefix(PREFIX)) {
       entries.put(entry._1(), entry._2());
     }

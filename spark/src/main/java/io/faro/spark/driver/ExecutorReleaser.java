@@ -40,6 +40,9 @@ final class ExecutorReleaser extends SparkListener {
   }
 
   private boolean isBuiltIn(int shuffleId) {
-    return shuffles.findShuffle(shuffleId).filter(found -> found.getPlacer().isBuiltIn()).isPresent();
+    return shuffles
+        .findShuffle(shuffleId)
+        .filter(found -> found.getPlacer().isBuiltIn())
+        .isPresent();
   }
 }

@@ -43,7 +43,8 @@ final class FinishedQueryCleaner extends SparkListener {
     DriverShuffle output = shuffles.findOutputOf(stage).orElse(null);
     if (output != null && !output.getPlacer().isBuiltIn() && stage.taskMetrics() != null) {
       removeCollectedShuffles();
-      policy.addStoredBytes(output.getId(), copyCount * stage.taskMetrics().shuffleWriteMetrics().bytesWritten());
+      policy.addStoredBytes(
+          output.getId(), copyCount * stage.taskMetrics().shuffleWriteMetrics().bytesWritten());
     }
   }
 

@@ -43,14 +43,25 @@ public final class NettyNetwork implements Network {
 
   private final Tls tls;
   private final EventLoopGroup group;
-  private final PayloadAllocator allocator = new PayloadAllocator(SPARE_PAYLOAD_BYTES);
+  private final PayloadAllocator allocator;
 
   private final HostResolver hosts =
       new HostResolver(NettyNetwork::findAddress, NettyNetwork::hasFreeDescriptor);
 
   /** Creates a network whose {@code threadCount} I/O threads start on demand. */
   public NettyNetwork(int threadCount, Tls tls) {
+    this(threadCount, tls, new PayloadAllocator(SPARE_PAYLOAD_BYTES));
+  }
+
+  /** Creates a network for a process that has little memory beside its heap. */
+  public static NettyNetwork createCompact(int threadCount, Tls tls, long maxSpareBytes) {
+    long spareBytes = Math.min(maxSpareBytes, SPARE_PAYLOAD_BYTES);
+    return new NettyNetwork(threadCount, tls, PayloadAllocator.createCompact(spareBytes));
+  }
+
+  private NettyNetwork(int threadCount, Tls tls, PayloadAllocator allocator) {
     this.tls = tls;
+    this.allocator = allocator;
     this.group =
         new MultiThreadIoEventLoopGroup(
             threadCount,

@@ -3,6 +3,7 @@ package io.faro.transport.net;
 import io.faro.core.Limits;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.util.internal.CleanableDirectBuffer;
@@ -30,7 +31,20 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
   private static final int MAX_RECYCLED_BYTES =
       Math.max(Limits.MAX_PUSH_BYTES, Limits.MAX_FETCH_BYTES);
 
+  /** Each thread that allocates may get an arena, which keeps a chunk: 256 KiB instead of 4 MiB. */
+  private static final ByteBufAllocator COMPACT_POOL =
+      new PooledByteBufAllocator(
+          /* preferDirect= */ true,
+          /* nHeapArena= */ 0,
+          PooledByteBufAllocator.defaultNumDirectArena(),
+          /* pageSize= */ 8 << 10,
+          /* maxOrder= */ 5,
+          PooledByteBufAllocator.defaultSmallCacheSize(),
+          PooledByteBufAllocator.defaultNormalCacheSize(),
+          PooledByteBufAllocator.defaultUseCacheForAllThreads());
+
   private final long spareBytes;
+  private final ByteBufAllocator smallBufferPool;
   private final IntFunction<CleanableDirectBuffer> memorySource;
   private final Map<Integer, Deque<CleanableDirectBuffer>> idleBuffersByCapacity = new HashMap<>();
   private long idleBytes;
@@ -45,9 +59,22 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
   }
 
   PayloadAllocator(long spareBytes, IntFunction<CleanableDirectBuffer> memorySource) {
+    this(spareBytes, memorySource, PooledByteBufAllocator.DEFAULT);
+  }
+
+  private PayloadAllocator(
+      long spareBytes,
+      IntFunction<CleanableDirectBuffer> memorySource,
+      ByteBufAllocator smallBufferPool) {
     super(true);
     this.memorySource = memorySource;
     this.spareBytes = spareBytes;
+    this.smallBufferPool = smallBufferPool;
+  }
+
+  /** Creates an allocator whose small buffers take little memory for each thread. */
+  static PayloadAllocator createCompact(long spareBytes) {
+    return new PayloadAllocator(spareBytes, PlatformDependent::allocateDirect, COMPACT_POOL);
   }
 
   @Override
@@ -68,7 +95,7 @@ final class PayloadAllocator extends AbstractByteBufAllocator {
 
   private ByteBuf allocateBuffer(int initialCapacity, int maxCapacity) {
     if (initialCapacity < MIN_RECYCLED_BYTES || initialCapacity > MAX_RECYCLED_BYTES) {
-      return PooledByteBufAllocator.DEFAULT.directBuffer(initialCapacity, maxCapacity);
+      return smallBufferPool.directBuffer(initialCapacity, maxCapacity);
     }
     int capacity = roundUpToSizeClass(initialCapacity);
     CleanableDirectBuffer idleBuffer = takeIdleBuffer(capacity);

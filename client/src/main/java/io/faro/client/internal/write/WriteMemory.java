@@ -1,6 +1,6 @@
 package io.faro.client.internal.write;
 
-import io.netty.util.internal.PlatformDependent;
+import io.faro.client.ClientSettings;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -13,17 +13,14 @@ public final class WriteMemory {
   /** The lowest {@code write.buffer-size}. */
   private static final long MIN_SHARE_BYTES = 1 << 20;
 
-  /** Reads, idle buffers and the engine use the same direct memory. */
-  private static final int DIRECT_MEMORY_DIVISOR = 4;
-
   private final long writerBytes;
   private final long totalBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicInteger writerCount = new AtomicInteger();
 
-  /** Creates a total of a quarter of the JVM's limit of direct memory. */
+  /** Creates the default total. */
   public WriteMemory(long writerBytes) {
-    this(writerBytes, PlatformDependent.maxDirectMemory() / DIRECT_MEMORY_DIVISOR);
+    this(writerBytes, ClientSettings.computeDefaultTotalWriteBufferBytes());
   }
 
   public WriteMemory(long writerBytes, long totalBytes) {
