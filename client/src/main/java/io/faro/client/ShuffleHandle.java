@@ -239,7 +239,7 @@ public final class ShuffleHandle {
     return ProtoConversions.decodeClusterMap(getMemberList());
   }
 
-  /** Returns the driver's coordinators; none if the driver is of version 0.1.0. */
+  /** Returns the driver's coordinators. */
   public List<Address> decodeCoordinators() {
     return HandleCluster.decode(getMemberList()).getCoordinatorAddressesList().stream()
         .map(Address::parse)

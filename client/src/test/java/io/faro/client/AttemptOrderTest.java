@@ -5,21 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AttemptOrderTest extends ClientTestBase {
-  private boolean usesPreviousVersion;
-
-  @Override
-  boolean hasPreviousVersionServers() {
-    return usesPreviousVersion;
-  }
-
   /** The small streams arrive with the index, and the large ones are fetched. */
   @ParameterizedTest
-  @CsvSource({"10, false", "2000, false", "10, true", "2000, true"})
-  void deliversAttemptsInTheOrderOfTheirAddition(int byteCount, boolean previousVersion) {
-    usesPreviousVersion = previousVersion;
+  @ValueSource(ints = {10, 2000})
+  void deliversAttemptsInTheOrderOfTheirAddition(int byteCount) {
     startCluster(3);
     List<Long> attemptIds = List.of(7L, 1L, 20L, 3L, 2L);
     ReadRequest.Builder request = ReadRequest.newBuilder().keepAttemptOrder();

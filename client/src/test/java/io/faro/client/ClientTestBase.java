@@ -220,11 +220,6 @@ abstract class ClientTestBase {
             await(future.handle((value, failure) -> failure), timeout), "expected " + type));
   }
 
-  /** Returns whether the servers answer reads as those of 0.1.0 do. */
-  boolean hasPreviousVersionServers() {
-    return false;
-  }
-
   Replication getReplication() {
     return Replication.WRITER;
   }

@@ -72,10 +72,10 @@ class GrantTest extends ClientTestBase {
   }
 
   @Test
-  void sendsOneSliceToAFillingServerThatSendsNoGrant() {
+  void sendsOneSliceToAServerWhoseGrantIsZero() {
     startCluster(3);
     startAttempts(0, 10).forEach(commit -> await(commit, SECOND));
-    getServer(2).pushHandler = request -> PushResponse.newBuilder().setFilling(true).build();
+    getServer(2).pushHandler = request -> PushResponse.newBuilder().setGrantBytes(0).build();
     commitAttempt(10, 1);
 
     assertThat(measureUnacknowledgedBytes(20)).isBetween(1L, MAX_PUSH_BYTES / 2L);

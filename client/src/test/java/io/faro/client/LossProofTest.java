@@ -55,6 +55,46 @@ class LossProofTest extends ClientTestBase {
     assertComplete(read, SECOND);
   }
 
+  /** The two servers never run together, and each reports the loss of its disk, or cannot yet. */
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 2})
+  void ignoresTheAnswerOfAServerWhoseRepairEpochHasChanged(long laterRepairEpoch) {
+    startCluster(2);
+    commitAttempt(0, 100);
+    getServer(1).blocks.clear();
+    setRepairEpoch(getServer(1), 0);
+    setRepairEpoch(getServer(2), laterRepairEpoch);
+    getServer(2).stop();
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(15));
+
+    moveBlocksToStoppedServer(2, 1);
+    scheduler.runFor(Duration.ofSeconds(15));
+    getServer(1).start();
+
+    assertComplete(read, SECOND);
+  }
+
+  @Test
+  void reportsALossFromServersThatNeverRunTogetherIfTheirRepairEpochsAreUnchanged() {
+    startCluster(2);
+    commitAttempt(0, 100);
+    servers.forEach(server -> server.blocks.clear());
+    setRepairEpoch(getServer(1), 0);
+    setRepairEpoch(getServer(2), -1);
+    getServer(2).stop();
+    RecordedRead read = startRead(client);
+    scheduler.runFor(Duration.ofSeconds(15));
+    getServer(1).stop();
+    getServer(2).start();
+    scheduler.runFor(Duration.ofSeconds(5));
+    assertThat(read.result).isNotDone();
+
+    setRepairEpoch(getServer(2), 0);
+
+    awaitFailure(read.result, Duration.ofSeconds(5), DataLossException.class);
+  }
+
   @Test
   void readsABlockThatRepairRestoresOnTheServerThatOmittedIt() {
     startCluster(3);
@@ -91,13 +131,15 @@ class LossProofTest extends ClientTestBase {
   }
 
   @Test
-  void hasTheLeaderConfirmAMapThatHasNoAge() {
+  void asksTheLeaderIfTheServersHaveOnlyAnUnconfirmedMap() {
     startMapCoordinator().pause();
     SimulatedProcess leader = startMapCoordinator();
     leader.pause();
     startCluster(3);
     commitAttempt(0, 100);
-    servers.forEach(server -> server.outdatedMapResponse = ClusterMapResponse.getDefaultInstance());
+    ClusterMapResponse unconfirmed =
+        ClusterMapResponse.newBuilder().setConfirmationAgeMillis(-1).build();
+    servers.forEach(server -> server.outdatedMapResponse = unconfirmed);
     servers.add(new ScriptedServer(this, 4));
     publishClusterMap();
     getServer(4).blocks.addAll(getServer(1).blocks);
@@ -283,6 +325,10 @@ class LossProofTest extends ClientTestBase {
         .isLessThan(streamCount);
     assertThat(cursor).hasValue(100);
     assertThat(search).isNotDone();
+  }
+
+  private static void setRepairEpoch(ScriptedServer server, long repairEpoch) {
+    server.locateRewriter = response -> response.toBuilder().setRepairEpoch(repairEpoch).build();
   }
 
   /**

@@ -3,6 +3,7 @@ package io.faro.client;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
+import io.faro.core.Limits;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
@@ -18,7 +19,6 @@ import io.faro.transport.proto.CreditResponse;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.FetchRangesRequest;
-import io.faro.transport.proto.FetchRequest;
 import io.faro.transport.proto.FetchResponse;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
@@ -94,7 +94,6 @@ final class ScriptedServer {
   private RpcServer rpcServer;
   private ServerPhase phase;
   private WriteRefusal writeRefusal;
-  private long startMapVersion;
 
   ScriptedServer(ClientTestBase cluster, int serverId) {
     this.cluster = cluster;
@@ -113,7 +112,6 @@ final class ScriptedServer {
     process = new SimulatedProcess(cluster.scheduler, host);
     phase = ServerPhase.SERVER_PHASE_SERVING;
     writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
-    startMapVersion = cluster.clusterMap.getVersion();
     RpcService service =
         new RpcService()
             .handleWithPayload(Methods.PUSH, (call, length) -> admitPush(call))
@@ -125,9 +123,7 @@ final class ScriptedServer {
                             && !(grantsRedirectedCredits && call.getRequest().getRedirected()),
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
             .handle(Methods.LOCATE, this::admitLocate)
-            .handle(
-                Methods.FETCH,
-                call -> admitFetch(call, call.getRequest().getFailOnStall(), () -> fetch(call)))
+            .handle(Methods.FETCH_RANGES, this::admitFetch)
             .handle(
                 Methods.REPORT_WAITS,
                 call -> {
@@ -151,11 +147,6 @@ final class ScriptedServer {
                   corruptionReports.add(call.getRequest());
                   call.respond(Empty.getDefaultInstance());
                 });
-    if (!cluster.hasPreviousVersionServers()) {
-      service.handle(
-          Methods.FETCH_RANGES,
-          call -> admitFetch(call, call.getRequest().getFailOnStall(), () -> fetchRanges(call)));
-    }
     rpcServer = new RpcServer(process, cluster.network.attach(process), () -> keyRing, service);
     rpcServer.setIdentity(serverId, cluster.scheduler.getRandom().nextLong());
     try {
@@ -260,18 +251,11 @@ final class ScriptedServer {
   }
 
   private ClusterMapResponse newMapResponse() {
-    ClusterMapResponse response = cluster.newMapResponse();
-    return cluster.hasPreviousVersionServers()
-        ? response
-        : response.toBuilder().setConfirmationAgeMillis(0).build();
+    return cluster.newMapResponse().toBuilder().setConfirmationAgeMillis(0).build();
   }
 
   private PhaseNotice newPhaseNotice() {
-    return PhaseNotice.newBuilder()
-        .setPhase(phase)
-        .setWriteRefusal(writeRefusal)
-        .setStartMapVersion(startMapVersion)
-        .build();
+    return PhaseNotice.newBuilder().setPhase(phase).setWriteRefusal(writeRefusal).build();
   }
 
   private void answer(boolean isHeld, Runnable answer) {
@@ -294,7 +278,7 @@ final class ScriptedServer {
     answer(
         isHeld,
         () -> {
-          if (call.isCancelled() && !cluster.hasPreviousVersionServers()) {
+          if (call.isCancelled()) {
             call.fail(new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "cancelled"));
           } else {
             read.run();
@@ -304,7 +288,7 @@ final class ScriptedServer {
 
   private void admitLocate(Call<LocateRequest, LocateResponse> call) {
     locateCount++;
-    if (!isCached && call.getRequest().getMemoryOnly() && !cluster.hasPreviousVersionServers()) {
+    if (!isCached && call.getRequest().getMemoryOnly()) {
       call.respond(
           LocateResponse.newBuilder()
               .setUncached(true)
@@ -319,7 +303,7 @@ final class ScriptedServer {
     if (phase != ServerPhase.SERVER_PHASE_SERVING) {
       throw new RpcException(ErrorCode.ERROR_CODE_SPLIT, "draining");
     }
-    PushResponse response = pushHandler.apply(call.getRequest());
+    PushResponse response = addGrant(pushHandler.apply(call.getRequest()));
     return new PayloadReceiver() {
       @Override
       public void onPayload(ByteBuf payload) {
@@ -336,6 +320,12 @@ final class ScriptedServer {
       @Override
       public void onAborted() {}
     };
+  }
+
+  private static PushResponse addGrant(PushResponse response) {
+    return response.hasGrantBytes() || response.getCongested()
+        ? response
+        : response.toBuilder().setGrantBytes(Limits.MAX_PUSH_BYTES).build();
   }
 
   /** The run id of a block is its index in {@link #blocks}. */
@@ -369,7 +359,7 @@ final class ScriptedServer {
             .setNextCursor(index < blocks.size() ? index : 0)
             .build();
     response = locateRewriter.apply(response);
-    if (request.getMaxRangeBytes() > 0 && !cluster.hasPreviousVersionServers()) {
+    if (request.getMaxRangeBytes() > 0) {
       RangeSummarizer summarizer = new RangeSummarizer(request.getMaxRangeBytes());
       summarizer.addEntries(BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()));
       ByteString ranges = ByteString.copyFrom(summarizer.getRanges().encode());
@@ -389,11 +379,11 @@ final class ScriptedServer {
         BlockFormat.isLast(block, 0));
   }
 
-  private void admitFetch(Call<?, ?> call, boolean failOnStall, Runnable read) {
-    if (hasStalledDisk && failOnStall) {
+  private void admitFetch(Call<FetchRangesRequest, FetchResponse> call) {
+    if (hasStalledDisk && call.getRequest().getFailOnStall()) {
       throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "stalled read");
     }
-    answerRead(call, holdsReads || hasStalledDisk, read);
+    answerRead(call, holdsReads || hasStalledDisk, () -> fetchRanges(call));
   }
 
   private void fetchRanges(Call<FetchRangesRequest, FetchResponse> call) {
@@ -404,10 +394,6 @@ final class ScriptedServer {
     RangeFilter filter = new RangeFilter(ranges, request.getMaxBytes());
     filter.addEntries(entries);
     sendEntries(call, filter.getEntries());
-  }
-
-  private void fetch(Call<FetchRequest, FetchResponse> call) {
-    sendEntries(call, BlockIndex.decode(call.getRequest().getBlockIndex().asReadOnlyByteBuffer()));
   }
 
   private void sendEntries(Call<?, FetchResponse> call, BlockIndex entries) {

@@ -168,7 +168,6 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
 
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
-    state.storeEvents.markReported(request.getLossCount());
     if (state.stopToken.markReported(request.getResumeCount(), response.getRecordsResumeCount())) {
       state.storeEvents.requestRepair();
     }
@@ -181,6 +180,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
       state.setClusterMap(map);
     }
     storeFeatureLevel(map.getFeatureLevel());
+    Member self = state.getClusterMap().findMember(request.getServerId());
+    state.storeEvents.markReported(request.getLossCount(), self == null ? -1 : self.repairEpoch());
     state.handlers.confirmClusterMap();
     membership.recordHeartbeat(state.getClusterMap());
     suspectProbe.probeSuspects(response.getSuspectServerIdsList(), state.getClusterMap());

@@ -59,6 +59,7 @@ final class RequestHandlers {
       ServerSettings settings,
       long incarnation,
       BlockStore store,
+      StoreEvents storeEvents,
       RepairService repair,
       Forwarder forwarder,
       CacheHandoff cacheHandoff,
@@ -89,6 +90,7 @@ final class RequestHandlers {
             applications,
             unlistedServers,
             counters,
+            storeEvents::getRepairEpoch,
             settings.readBufferBytes());
     this.service =
         new RpcService()

@@ -104,7 +104,15 @@ final class ServerComponents {
     this.cacheHandoff = new CacheHandoff(store, forwardConnections);
     this.handlers =
         new RequestHandlers(
-            platform, settings, incarnation, store, repair, forwarder, cacheHandoff, counters);
+            platform,
+            settings,
+            incarnation,
+            store,
+            storeEvents,
+            repair,
+            forwarder,
+            cacheHandoff,
+            counters);
     handlers.phase.setStartMapVersion(
         store.getRecoveryResult().restoredBuffer() ? 0 : clusterMap.getVersion());
     this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);

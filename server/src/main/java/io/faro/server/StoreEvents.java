@@ -11,10 +11,13 @@ import org.slf4j.LoggerFactory;
 final class StoreEvents implements BlockStore.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(StoreEvents.class);
 
+  /** The losses of which the coordinator knows, and the repair epoch that it has assigned. */
+  private record Report(long lossCount, long repairEpoch) {}
+
   private final EventLoop loop;
   private final AtomicBoolean spaceEventQueued = new AtomicBoolean();
   private final AtomicLong lossCount = new AtomicLong();
-  private long reportedLossCount;
+  private volatile Report report = new Report(0, -1);
   private Runnable spaceHandler = () -> {};
   private Runnable lossHandler = () -> {};
 
@@ -32,19 +35,23 @@ final class StoreEvents implements BlockStore.Listener {
     return lossCount.get();
   }
 
-  /** Records that the coordinator knows of {@code count} losses. Call it on the loop. */
-  void markReported(long count) {
-    reportedLossCount = count;
+  /** Records that {@code repairEpoch} includes the first {@code count} losses of this process. */
+  void markReported(long count, long repairEpoch) {
+    report = new Report(count, repairEpoch);
   }
 
-  /** Call it on the loop. */
   long getReportedLossCount() {
-    return reportedLossCount;
+    return report.lossCount;
   }
 
-  /** Call it on the loop. */
   boolean isEveryLossReported() {
-    return lossCount.get() == reportedLossCount;
+    return lossCount.get() == report.lossCount;
+  }
+
+  /** Returns the repair epoch that includes every loss so far, or -1 if it is not known yet. */
+  long getRepairEpoch() {
+    Report current = report;
+    return lossCount.get() == current.lossCount ? current.repairEpoch : -1;
   }
 
   @Override

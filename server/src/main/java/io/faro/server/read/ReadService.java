@@ -36,6 +36,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -50,6 +51,7 @@ public final class ReadService {
   private final PhaseState phase;
   private final ApplicationTable applications;
   private final UnlistedServers unlistedServers;
+  private final LongSupplier repairEpoch;
   private final ReadAdmission admission;
   private final Executor indexExecutor;
   private final RangeReader rangeReader;
@@ -63,11 +65,13 @@ public final class ReadService {
       ApplicationTable applications,
       UnlistedServers unlistedServers,
       Counters counters,
+      LongSupplier repairEpoch,
       long readBufferBytes) {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
     this.unlistedServers = unlistedServers;
+    this.repairEpoch = repairEpoch;
     this.admission = new ReadAdmission(platform::getNanoTime, counters, readBufferBytes);
     this.indexExecutor = platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT);
     this.rangeReader = new RangeReader(store, indexExecutor);
@@ -398,6 +402,7 @@ public final class ReadService {
     return LocateResponse.newBuilder()
         .setNextCursor(page.nextCursor())
         .setIncomplete(page.incomplete() || mayOverlookServer)
+        .setRepairEpoch(repairEpoch.getAsLong())
         .setUncached(page.uncached());
   }
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches the cluster map from the coordinators while no server answers, because every address that
- * the client knows may be outdated, and when the map of the servers is stale or of unknown age.
- * Confined to the client's loop.
+ * the client knows may be outdated, and when the map of the servers is stale. Confined to the
+ * client's loop.
  */
 final class CoordinatorMapSource {
   /** Every executor asks during an outage of the fleet, so the interval doubles up to this. */

@@ -59,9 +59,6 @@ public final class ServerTable {
   private long lastRefreshNanos;
   private long mapConfirmationNanos;
 
-  /** Whether a server before version 0.2.1, which reports no age of its map, has answered. */
-  private boolean sawMapWithoutAge;
-
   private long lastFailureNanos;
   private long lastTimeoutNanos;
   private int lastTimeoutRackHash;
@@ -203,13 +200,6 @@ public final class ServerTable {
   /** Returns whether the map lists every server that was a member at {@code nanos} and still is. */
   public boolean isMapConfirmedSince(long nanos) {
     return mapConfirmationNanos >= nanos;
-  }
-
-  /** Has the leader confirm the map, at a limited rate, if the servers may be unable to. */
-  public void requestMapConfirmation() {
-    if (sawMapWithoutAge && coordinatorMapSource != null && !closed) {
-      coordinatorMapSource.confirmMap(clusterMap.getVersion(), this::recordConfirmedMap);
-    }
   }
 
   public CandidateList getCandidates(GroupPlacement placement) {
@@ -384,7 +374,7 @@ public final class ServerTable {
   }
 
   private void requestClusterMap(ServerLink link, Runnable onDone) {
-    record MapAnswer(ClusterMap clusterMap, boolean hasAge, long ageMillis) {}
+    record MapAnswer(ClusterMap clusterMap, long ageMillis) {}
     long requestNanos = context.getNanos();
     link.getCalls()
         .call(
@@ -395,14 +385,12 @@ public final class ServerTable {
               ClusterMapResponse response = ServerCalls.discardPayload(reply);
               return new MapAnswer(
                   ProtoConversions.decodeClusterMap(response.getMemberList()),
-                  response.hasConfirmationAgeMillis(),
-                  response.getConfirmationAgeMillis());
+                  response.hasConfirmationAgeMillis() ? response.getConfirmationAgeMillis() : -1);
             },
             answer -> {
-              sawMapWithoutAge |= !answer.hasAge;
               recordConfirmedMap(
                   answer.clusterMap,
-                  answer.hasAge && answer.ageMillis >= 0
+                  answer.ageMillis >= 0
                       ? requestNanos - TimeUnit.MILLISECONDS.toNanos(answer.ageMillis)
                       : 0);
               onDone.run();

@@ -9,16 +9,12 @@ import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockRanges;
-import io.faro.core.placement.ClusterMap;
-import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +25,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it keeps asking the
  * candidates to which repair copies, asks the others on which repair counts a copy, and adds
  * another every ten seconds. Once all hinted ones have answered, it doubles the depth up to the
- * whole cluster. Loss takes two passes, each with a new answer from every member, because repair
- * can copy a block to a server that has already answered. In the second one, no server may be down
- * or fail. A leader must have confirmed the members since the read began. A change of membership
- * starts over, and so does a removed server that still runs.
+ * whole cluster, and the {@link LossProof} decides.
  */
 final class BlockLocator implements LocateCall.Listener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
@@ -43,8 +36,6 @@ final class BlockLocator implements LocateCall.Listener {
   private static final Duration MIN_REPEAT_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration MAX_REPEAT_INTERVAL = Duration.ofSeconds(4);
-  private static final Duration FORMER_MEMBER_PROBE_INTERVAL = Duration.ofSeconds(1);
-  private static final int PASSES_BEFORE_LOSS = 2;
 
   /** Receives the events of a search. */
   interface Listener {
@@ -76,35 +67,23 @@ final class BlockLocator implements LocateCall.Listener {
   private final Runnable serverObserver = this::advanceSearch;
   private final SearchHistory history;
   private final boolean replicated;
-  private final long creationNanos;
+  private final LossProof proof;
 
   /** The servers from which the read may still fetch located blocks. */
   private final Set<ServerLink> sourceLinks = new LinkedHashSet<>();
 
-  /** The removed or replaced servers that did not answer in this search. */
-  private final Set<Member> stoppedFormerMembers = new HashSet<>();
-
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
-  private ClusterMap passClusterMap;
   private String lastProblem = "no server has answered";
-  private int failedPassCount;
   private int extraDepth;
   private long searchStartNanos;
   private long lastRepeatNanos;
   private boolean searchesAllServers;
 
-  /** When a removed or replaced server last answered. */
-  private long formerMemberNanos;
-
   /** Whether blocks have been located since {@link #targets} was computed. */
   private boolean targetsOutdated;
 
-  /** Whether the pass has had to wait for a server, during which blocks may have moved. */
-  private boolean passInterrupted;
-
-  private boolean endingPass;
-  private boolean awaitsMapConfirmation;
+  private boolean fetchingFinalMap;
   private boolean prefetchingFinalMap;
   private boolean hasRefreshedFinalMap;
   private boolean delayed;
@@ -127,18 +106,21 @@ final class BlockLocator implements LocateCall.Listener {
     this.listener = listener;
     this.history = new SearchHistory(context);
     this.replicated = handle.getDurability() == Durability.REPLICATED;
-    this.passClusterMap = servers.getClusterMap();
-    this.creationNanos = context.getNanos();
+    this.proof = new LossProof(servers, handle, this::advanceSearch);
   }
 
   /** Starts a pass. It is needed whenever blocks become missing, which earlier answers omit. */
   void startPass() {
+    startPass(false);
+  }
+
+  private void startPass(boolean repeats) {
     if (closed) {
       return;
     }
     history.invalidateResponses();
     targets = null;
-    passClusterMap = servers.getClusterMap();
+    proof.startPass(history.getEpoch(), repeats);
     lastRepeatNanos = context.getNanos();
     if (tickTimer == null) {
       searchStartNanos = context.getNanos();
@@ -178,7 +160,7 @@ final class BlockLocator implements LocateCall.Listener {
     lastProblem = link + ": " + failure.getMessage();
     listener.onSlowServer(link.getServerId());
     history.recordFailure(link.getServerId(), failure);
-    passInterrupted = true;
+    proof.recordInterruption();
     if (ServerCalls.isPermanent(failure)) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + lastProblem, failure));
     } else {
@@ -202,7 +184,7 @@ final class BlockLocator implements LocateCall.Listener {
   /** Records that the read has delivered blocks, so that a later loss needs its own passes. */
   void recordDelivery() {
     if (table.isComplete()) {
-      failedPassCount = 0;
+      proof.reset();
     }
   }
 
@@ -241,7 +223,7 @@ final class BlockLocator implements LocateCall.Listener {
       call.link.addReader();
     }
     inlineBlocks.add(blocks);
-    rejections.addAcceptedRanges(call.link.getServerId(), ranges);
+    call.hasRejectedBlocks |= !rejections.addAcceptedRanges(call.link.getServerId(), ranges);
     targetsOutdated |= byteCount > 0;
     if (finished || table.isComplete()) {
       removeCall(call, refundsHedge);
@@ -252,6 +234,7 @@ final class BlockLocator implements LocateCall.Listener {
       markOvertakenServers(call);
     } else if (finished) {
       history.recordResponse(call);
+      proof.recordAnswer(call);
       OptionalLong deletedId = call.findDeletedAttempt();
       if (deletedId.isPresent()) {
         listener.onFailed(
@@ -277,7 +260,7 @@ final class BlockLocator implements LocateCall.Listener {
   }
 
   private void advanceSearch() {
-    if (tickTimer == null || endingPass) {
+    if (tickTimer == null || fetchingFinalMap) {
       return;
     }
     if (table.isComplete()) {
@@ -309,7 +292,9 @@ final class BlockLocator implements LocateCall.Listener {
     targets.removeIf(target -> target.isComplete(table));
     SearchRound round = new SearchRound(servers, history, replicated && !searchesAllServers);
     targets.forEach(target -> round.addTarget(target, extraDepth));
-    passInterrupted |= round.serverDown;
+    if (round.serverDown) {
+      proof.recordInterruption();
+    }
     if (round.unavailableServer != null) {
       listener.onSlowServer(round.unavailableServer.getServerId());
     }
@@ -326,49 +311,55 @@ final class BlockLocator implements LocateCall.Listener {
       return true;
     }
     servers.refreshClusterMap();
-    int depthLimit = servers.getClusterMap().getMembers().size();
+    int memberCount = servers.getClusterMap().getMembers().size();
+    int depthLimit = memberCount;
     boolean hasCorruptBlock = rejections.hasMissingCorruptBlock();
-    if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers) {
-      long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
+    long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
+    // The proof of a loss needs each server's answer from before or after its wave.
+    boolean suspectsLoss =
+        intervalCount > 0
+            && targets.stream().anyMatch(target -> target.hasLostHolder(servers, handle));
+    if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers && !suspectsLoss) {
       depthLimit = (int) Math.min(depthLimit, round.movedBlockDepth + intervalCount);
     }
     if (extraDepth < depthLimit) {
       extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));
       return false;
     }
-    boolean mapComplete =
-        servers.getClusterMap().listsEveryHolderSince(handle.getClusterMapVersion());
-    awaitsMapConfirmation &= !servers.isMapConfirmedSince(creationNanos);
-    if (awaitsMapConfirmation) {
-      servers.requestMapConfirmation();
-    }
     servers.replaceStaleMap(searchStartNanos);
-    boolean awaitsFormerMember =
-        !context.hasElapsed(formerMemberNanos, FORMER_MEMBER_PROBE_INTERVAL);
-    if (round.unavailableServer == null
-        && !awaitsFormerMember
-        && !hasCorruptBlock
-        && mapComplete
-        && !awaitsMapConfirmation) {
-      endPass();
-      return true;
+    markDelayed();
+    boolean passComplete = round.unavailableServer == null;
+    LossProof.Verdict verdict =
+        !hasCorruptBlock && (passComplete || (extraDepth >= memberCount && history.allowsRetries()))
+            ? proof.evaluate(targets, passComplete)
+            : LossProof.Verdict.BLOCKED;
+    switch (verdict) {
+      case CHECKING -> {}
+      case RESTART -> startNextPass(false);
+      case NEXT_PASS -> startNextPass(true);
+      case LOST -> listener.onLost();
+      case BLOCKED -> {
+        return awaitServers(round, hasCorruptBlock);
+      }
     }
+    return true;
+  }
+
+  /** Returns false if the search must repeat its queries now. */
+  private boolean awaitServers(SearchRound round, boolean hasCorruptBlock) {
     String refusal = servers.findCredentialRefusal(searchStartNanos);
     if (refusal != null) {
       listener.onFailed(new FaroException("cannot read " + handle + ": " + refusal));
       return true;
     }
-    if (round.unavailableServer == null && awaitsMapConfirmation) {
-      lastProblem = "no server has heard from a coordinator, so their cluster map may lack servers";
-    } else if (round.unavailableServer == null && !awaitsFormerMember) {
+    if (round.unavailableServer == null) {
       lastProblem =
-          mapComplete
+          hasCorruptBlock
               ? "every copy of a block arrives with an invalid checksum"
-              : "the coordinators were recovered from a copy that may lack servers";
-    } else if (round.unavailableServer != null && !round.unavailableServer.isReadable()) {
+              : proof.getProblem();
+    } else if (!round.unavailableServer.isReadable()) {
       lastProblem = round.unavailableServer.describeProblem();
     }
-    markDelayed();
     if (history.allowsRetries()) {
       return !repeatIfDue(hasCorruptBlock);
     }
@@ -385,10 +376,10 @@ final class BlockLocator implements LocateCall.Listener {
       return;
     }
     hasRefreshedFinalMap = true;
-    endingPass = true;
+    fetchingFinalMap = true;
     servers.fetchCurrentMap(
         () -> {
-          endingPass = false;
+          fetchingFinalMap = false;
           advanceSearch();
         });
   }
@@ -472,7 +463,6 @@ final class BlockLocator implements LocateCall.Listener {
 
   /** The blocks that a fetch has omitted may return with the disk, at the same locations. */
   private void recordUnavailableDisk(LocateCall call) {
-    failedPassCount = 0;
     rejections.clearOmittedBlocks();
     recordFailure(
         call.link,
@@ -480,72 +470,17 @@ final class BlockLocator implements LocateCall.Listener {
             ErrorCode.ERROR_CODE_UNAVAILABLE, "it has a failed, hung or missing disk"));
   }
 
-  /** Every member has answered, and blocks are still missing. */
-  private void endPass() {
-    endingPass = true;
-    markDelayed();
-    int endedEpoch = history.getEpoch();
-    servers.refreshClusterMapFromAll(
-        () -> {
-          List<Member> formerMembers =
-              listFormerMembers(servers.getClusterMap()).stream()
-                  .filter(member -> !stoppedFormerMembers.contains(member))
-                  .toList();
-          servers
-              .getFormerMemberProbe()
-              .findRunning(
-                  formerMembers,
-                  running -> {
-                    if (running.isEmpty() && stoppedFormerMembers.addAll(formerMembers)) {
-                      // Their last copies may have arrived behind this pass.
-                      failedPassCount = 0;
-                    }
-                    evaluatePass(endedEpoch, running);
-                  });
-        });
-  }
-
-  private void evaluatePass(int endedEpoch, Optional<Member> runningFormerMember) {
-    endingPass = false;
-    ClusterMap clusterMap = servers.getClusterMap();
-    if (closed || endedEpoch != history.getEpoch() || table.isComplete()) {
-      advanceSearch();
-    } else if (!listServerIds(passClusterMap).equals(listServerIds(clusterMap))
-        || !listFormerMembers(passClusterMap).equals(listFormerMembers(clusterMap))) {
-      failedPassCount = 0;
-      startPass();
-    } else if (runningFormerMember.isPresent()) {
-      formerMemberNanos = context.getNanos();
-      lastProblem =
-          "the removed "
-              + runningFormerMember.get().describe()
-              + " still runs, and may have blocks to copy";
-    } else if (!servers.isMapConfirmedSince(creationNanos)) {
-      awaitsMapConfirmation = true;
-      passInterrupted = true;
-    } else if (++failedPassCount >= PASSES_BEFORE_LOSS && !passInterrupted) {
-      listener.onLost();
-    } else {
-      startFinalPass();
-    }
-  }
-
-  private List<Member> listFormerMembers(ClusterMap clusterMap) {
-    return clusterMap.listFormerMembersSince(handle.decodeClusterMap());
-  }
-
-  /** The earlier locations of a running read are renewed, so that a loss names all its attempts. */
-  private void startFinalPass() {
-    passInterrupted = false;
+  /**
+   * While all servers answer, the earlier locations of a running read are renewed, so that a loss
+   * names all its attempts.
+   */
+  private void startNextPass(boolean repeats) {
     rejections.clearOmittedBlocks();
-    if (table.hasBeenComplete()) {
+    boolean renewsLocations = proof.hasCleanPass() && table.hasBeenComplete();
+    if (renewsLocations) {
       table.removeAllServers();
     }
-    startPass();
-  }
-
-  private static List<Integer> listServerIds(ClusterMap clusterMap) {
-    return clusterMap.getMembers().stream().map(Member::serverId).toList();
+    startPass(repeats && !renewsLocations);
   }
 
   private void markDelayed() {
@@ -562,7 +497,6 @@ final class BlockLocator implements LocateCall.Listener {
     history.getPendingCalls().forEach(LocateCall::cancel);
     history.getPendingCalls().clear();
     inlineBlocks.stop();
-    stoppedFormerMembers.clear();
     targets = null;
     extraDepth = 0;
     delayed = false;

@@ -8,7 +8,6 @@ import io.faro.core.ShuffleKey;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.block.BlockRanges;
-import io.faro.core.block.RangeSummarizer;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.LocateRequest;
@@ -24,6 +23,11 @@ import java.util.OptionalLong;
  * into requests that the server answers in parallel. Confined to the client's loop.
  */
 final class LocateCall {
+  /** The {@code repair_epoch} of a server that may have lost blocks of which no leader knows. */
+  static final long UNREPORTED_EPOCH = -1;
+
+  private static final long ABSENT_EPOCH = -2;
+
   /** Their ranges usually fit in one page. */
   private static final int STREAMS_PER_REQUEST = Limits.MAX_FETCH_BLOCKS / 2;
 
@@ -50,6 +54,12 @@ final class LocateCall {
 
   /** Whether the server may have more blocks outside its memory. */
   boolean uncached;
+
+  /** Whether the server has listed a block that it had failed to deliver. */
+  boolean hasRejectedBlocks;
+
+  /** The repair epoch that all pages have stated. It is negative if there is none. */
+  long repairEpoch = ABSENT_EPOCH;
 
   long queuedDiskBytes;
 
@@ -93,9 +103,7 @@ final class LocateCall {
         .setShuffleId(shuffle.shuffleId())
         .addAllPartitionRanges(partitionRanges)
         .setAttempts(UnsafeByteOperations.unsafeWrap(attempts.encode()))
-        .setAwaitsFormerMembers(true)
-        // Without it, a server of 0.1.0 drops a request that it has queued for 20 s.
-        .setAcceptsProgress(true);
+        .setAwaitsFormerMembers(true);
   }
 
   /** Returns {@code response} if its cursor advances and its index has whole entries. */
@@ -175,6 +183,11 @@ final class LocateCall {
     uncached |= page.response.getUncached();
     deletedBelowAttemptId =
         Math.max(deletedBelowAttemptId, page.response.getDeletedBelowAttemptId());
+    if (page.response.hasRepairEpoch()) {
+      long pageEpoch = page.response.getRepairEpoch();
+      repairEpoch =
+          repairEpoch == ABSENT_EPOCH || repairEpoch == pageEpoch ? pageEpoch : UNREPORTED_EPOCH;
+    }
     queuedDiskBytes = page.response.getQueuedDiskBytes();
     if (page.blocks.corrupt && request.getMaxInlineBytes() > 0) {
       // Only the index tells which blocks are corrupt.
@@ -204,7 +217,7 @@ final class LocateCall {
   private Page decodePage(LocateRequest request, Reply<LocateResponse> reply) {
     try {
       LocateResponse response = checkResponse(request, reply.response());
-      BlockRanges ranges = decodeRanges(response, request.getMaxRangeBytes());
+      BlockRanges ranges = BlockRanges.decode(response.getBlockRanges().asReadOnlyByteBuffer());
       return new Page(
           response,
           ranges,
@@ -214,16 +227,6 @@ final class LocateCall {
     } finally {
       reply.payload().release();
     }
-  }
-
-  /** A server of 0.1.0 lists each block. */
-  private static BlockRanges decodeRanges(LocateResponse response, int maxRangeBytes) {
-    if (response.getBlockIndex().isEmpty()) {
-      return BlockRanges.decode(response.getBlockRanges().asReadOnlyByteBuffer());
-    }
-    RangeSummarizer summarizer = new RangeSummarizer(maxRangeBytes);
-    summarizer.addEntries(BlockIndex.decode(response.getBlockIndex().asReadOnlyByteBuffer()));
-    return BlockRanges.decode(summarizer.getRanges().encode());
   }
 
   private static RpcException newMalformedResponseException(LocateRequest request) {

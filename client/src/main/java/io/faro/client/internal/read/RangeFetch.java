@@ -1,7 +1,6 @@
 package io.faro.client.internal.read;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
 import io.faro.client.ReadRequest;
 import io.faro.client.internal.connection.ServerCalls;
@@ -12,21 +11,14 @@ import io.faro.core.block.BlockRanges;
 import io.faro.core.block.RangeFilter;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.CorruptionReport;
-import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.FetchRangesRequest;
-import io.faro.transport.proto.FetchRequest;
-import io.faro.transport.proto.FetchResponse;
 import io.faro.transport.proto.LocateRequest;
-import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.RpcException;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One request to one server for some ranges. A server of 0.1.0 is asked for the blocks' index
- * entries first. Confined to the client's loop.
- */
+/** One request to one server for some ranges. Confined to the client's loop. */
 final class RangeFetch {
   private static final Logger LOG = LoggerFactory.getLogger(RangeFetch.class);
 
@@ -69,21 +61,15 @@ final class RangeFetch {
             .setFailOnStall(failOnStall)
             .setExpectsCached(expectsCached)
             .build();
-    sendFetch(
-        Methods.FETCH_RANGES,
-        request,
-        read,
-        onSuccess,
-        failure -> {
-          if (failure.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_METHOD) {
-            findEntries(
-                entries ->
-                    sendFetch(Methods.FETCH, newFetchRequest(entries), read, onSuccess, onFailure),
+    cancelAction =
+        link.getCalls()
+            .callCancellably(
+                Methods.FETCH_RANGES,
+                request,
+                reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
+                ReceivedBlocks::release,
+                onSuccess,
                 onFailure);
-          } else {
-            onFailure.accept(failure);
-          }
-        });
   }
 
   void cancel() {
@@ -110,37 +96,11 @@ final class RangeFetch {
         onFailure);
   }
 
-  private <Q extends MessageLite> void sendFetch(
-      Method<Q, FetchResponse> method,
-      Q request,
-      ReadRequest read,
-      Consumer<ReceivedBlocks> onSuccess,
-      Consumer<RpcException> onFailure) {
-    cancelAction =
-        link.getCalls()
-            .callCancellably(
-                method,
-                request,
-                reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
-                ReceivedBlocks::release,
-                onSuccess,
-                onFailure);
-  }
-
-  private FetchRequest newFetchRequest(ByteString entries) {
-    return FetchRequest.newBuilder()
-        .setApplicationId(shuffle.applicationId())
-        .setShuffleId(shuffle.shuffleId())
-        .setBlockIndex(entries)
-        .setFailOnStall(failOnStall)
-        .setAcceptsProgress(true)
-        .build();
-  }
-
   private void findEntries(Consumer<ByteString> onSuccess, Consumer<RpcException> onFailure) {
     LocateRequest request =
         LocateCall.newRequest(shuffle, ranges.toPartitionRanges(), ranges.toAttemptSet())
             .setFailOnStall(failOnStall)
+            .setAcceptsProgress(true)
             .build();
     requestEntries(request, new RangeFilter(ranges, maxBytes), onSuccess, onFailure);
   }

@@ -32,11 +32,15 @@ final class RejectedLocations {
     }
   }
 
-  /** Adds the expected blocks of {@code ranges} to the table, except for the rejected ones. */
-  void addAcceptedRanges(int serverId, BlockRanges ranges) {
+  /**
+   * Adds the expected blocks of {@code ranges} to the table, except for the rejected ones. Returns
+   * whether it has added all.
+   */
+  boolean addAcceptedRanges(int serverId, BlockRanges ranges) {
     LongSet omitted = omittedBlocksByServerId.getOrDefault(serverId, LongSet.of());
     LongSet corrupt = corruptBlocksByServerId.getOrDefault(serverId, LongSet.of());
     boolean hasRejections = !omitted.isEmpty() || !corrupt.isEmpty();
+    boolean addedAll = true;
     for (int index = 0; index < ranges.size(); index++) {
       int stream =
           table.getRequest().findStream(ranges.getAttemptId(index), ranges.getPartition(index));
@@ -53,12 +57,14 @@ final class RejectedLocations {
             table.add(stream, start, sequence, false, byteCount, serverId);
           }
           start = sequence + 1;
+          addedAll = false;
         }
       }
       if (start < end) {
         table.add(stream, start, end, ranges.isLast(index), byteCount, serverId);
       }
     }
+    return addedAll;
   }
 
   /** Returns whether a missing block may be intact on a server from which it arrived corrupt. */

@@ -37,6 +37,10 @@ final class SearchHistory {
   private final List<LocateCall> pendingCalls = new ArrayList<>();
   private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
   private final Set<Integer> diskServerIds = new HashSet<>();
+
+  /** Their last answer came before a leader knew of their start or of a loss. */
+  private final Set<Integer> unreportedServerIds = new HashSet<>();
+
   private int epoch;
   private int minValidEpoch;
 
@@ -86,7 +90,7 @@ final class SearchHistory {
 
   boolean shouldQuery(SearchTarget target, ServerLink link, boolean isNear) {
     return responseEpochs.getOrDefault(toKey(target, link), NO_EPOCH)
-        < (isNear ? epoch : minValidEpoch);
+        < (isNear || unreportedServerIds.contains(link.getServerId()) ? epoch : minValidEpoch);
   }
 
   @Nullable UncachedAnswer findUncachedAnswer(SearchTarget target, ServerLink link) {
@@ -108,6 +112,11 @@ final class SearchHistory {
 
   /** Records the answer of a call that has received all its pages. */
   void recordResponse(LocateCall call) {
+    if (call.repairEpoch == LocateCall.UNREPORTED_EPOCH) {
+      unreportedServerIds.add(call.link.getServerId());
+    } else {
+      unreportedServerIds.remove(call.link.getServerId());
+    }
     for (SearchTarget target : call.query.targets) {
       if (call.uncached) {
         uncachedAnswers.put(

@@ -7,6 +7,7 @@ import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Hashing;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.GroupPlans;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -94,6 +95,19 @@ final class SearchTarget {
     return IntStream.range(0, Math.min(holderCount, candidates.size()))
         .mapToObj(candidates::getLink)
         .toList();
+  }
+
+  /**
+   * Returns whether a holder was removed, or may have lost blocks, after the shuffle's creation.
+   */
+  boolean hasLostHolder(ServerTable servers, ShuffleHandle handle) {
+    ClusterMap map = servers.getClusterMap();
+    long version = handle.getClusterMapVersion();
+    return placement.pinnedServerIds().stream().anyMatch(id -> map.findMember(id) == null)
+        || listHolders(servers).stream().anyMatch(link -> link.getMember().repairEpoch() > version)
+        // The position that a removed spare had is unknown.
+        || (holderCount > placement.pinnedServerIds().size()
+            && map.getFormerMembers().stream().anyMatch(former -> former.mapVersion() > version));
   }
 
   private IntStream selectIncompleteStreams(RangeTable table) {

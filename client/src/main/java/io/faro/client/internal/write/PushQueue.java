@@ -311,12 +311,7 @@ final class PushQueue {
 
   private void onAcknowledged(List<Copy> batch, PushResponse response) {
     acknowledgementNanos = context.getNanos();
-    // A server of 0.1.0 sends no grant, and only signals that its buffer is nearly full.
-    long defaultBytes =
-        response.getCongested() || response.getFilling() ? 0 : Limits.MAX_PUSH_BYTES;
-    setGrant(
-        response.hasGrantBytes() ? response.getGrantBytes() : defaultBytes,
-        response.getCongested());
+    setGrant(response.getGrantBytes(), response.getCongested());
     if (response.getMapVersion() > sender.getServers().getClusterMap().getVersion()) {
       sender.getServers().refreshClusterMap();
     }
