@@ -48,9 +48,10 @@ class AppendTest extends StoreFixture {
     }
 
     assertThat(store.getStatistics().storedBytes()).isBetween(bufferBytes * 8 / 10, bufferBytes);
-    assertThat(store.getDirtyBytes(7)).isEqualTo(store.getStatistics().dirtyBytes());
     assertThat(store.tryReserve(100_000)).isFalse();
     assertBlocks(readAll(SHUFFLE), expected);
+    // Indexing changes the dirty bytes, and the read has waited for it.
+    assertThat(store.getDirtyBytes(7)).isEqualTo(store.getStatistics().dirtyBytes());
 
     files.clearFaults();
     store.flushAll().join();
