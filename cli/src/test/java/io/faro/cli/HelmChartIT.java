@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -85,6 +86,30 @@ class HelmChartIT {
     assertThat(job.waitFor()).as(kubernetes.readLog(job)).isZero();
     runChecked(
         "kubectl auth can-i delete pods/quorum-coordinator-2 --as system:serviceaccount:default:quorum-upgrade");
+  }
+
+  @Test
+  void doesNotCountATerminatingCoordinatorAsReady() throws Exception {
+    runChecked("helm install evicted " + CHART + " --no-hooks --set image=faro");
+    for (int index = 0; index < 3; index++) {
+      setPodStatus("evicted-coordinator-" + index, READY);
+    }
+    runChecked(
+        "helm upgrade evicted "
+            + CHART
+            + " --no-hooks --reuse-values --set coordinator.javaOptions=-Xmx2g");
+    runChecked(
+        "kubectl patch pod evicted-coordinator-2 -p {\"metadata\":{\"finalizers\":[\"example.com/hold\"]}}");
+    runChecked("kubectl delete pod evicted-coordinator-2 --wait=false");
+    String getId =
+        "kubectl get pod evicted-coordinator-0 --ignore-not-found -o jsonpath={.metadata.uid}";
+    String oldId = runChecked(getId);
+
+    Process job = kubernetes.startCommand("RELEASE=evicted " + CHART.resolve("files/upgrade-pods"));
+    await().until(() -> kubernetes.readLog(job).contains("Waiting until all 3 coordinators"));
+
+    assertThat(job.waitFor(3, TimeUnit.SECONDS)).isFalse();
+    assertThat(runChecked(getId)).isEqualTo(oldId);
   }
 
   @Test
