@@ -77,15 +77,23 @@ public final class CheckMain {
     }
   }
 
-  /** Throws if a node of this version would refuse {@code entries} or the files that they name. */
+  /** Throws if a node of this version could not start with {@code entries} and join its cluster. */
   static void checkConfiguration(NodeKind kind, Supplier<Map<String, String>> entries)
       throws IOException {
+    ReachabilityCheck.checkCoordinatorCall(
+        kind, checkFiles(kind, () -> Configuration.parse(entries.get(), getOptions(kind))));
+  }
+
+  /** Returns the configuration of {@code parser}, unless it or a file that it names is invalid. */
+  static Configuration checkFiles(NodeKind kind, Supplier<Configuration> parser)
+      throws IOException {
     try {
-      Configuration configuration = Configuration.parse(entries.get(), getOptions(kind));
+      Configuration configuration = parser.get();
       switch (kind) {
         case SERVER -> ServerProcess.checkConfiguration(configuration);
         case COORDINATOR -> CoordinatorProcess.checkConfiguration(configuration);
       }
+      return configuration;
     } catch (IllegalArgumentException | UncheckedIOException e) {
       throw new IOException("invalid configuration: " + e.getMessage(), e);
     }

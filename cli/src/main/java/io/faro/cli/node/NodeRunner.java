@@ -106,6 +106,7 @@ public final class NodeRunner implements NodeLifecycle {
       VersionCheck.checkVersion(kind, version, configurationFile);
     }
     DirectoryCheck.checkNewDirectories(kind, startConfiguration, entries);
+    ReachabilityCheck.checkIncomingConnections(kind, startConfiguration, entries);
   }
 
   @Override

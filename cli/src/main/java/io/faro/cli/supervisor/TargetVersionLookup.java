@@ -3,22 +3,14 @@ package io.faro.cli.supervisor;
 import io.faro.cli.admin.AdminClient;
 import io.faro.cli.config.PropertiesFiles;
 import io.faro.coordinator.config.CoordinatorOptions;
-import io.faro.coordinator.raft.StoredPeers;
-import io.faro.core.Address;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.Option;
 import io.faro.server.ServerOptions;
 import io.faro.transport.AdminMethods;
-import io.faro.transport.auth.Credential;
-import io.faro.transport.auth.KeyRing;
-import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
-import io.faro.transport.net.Tls;
-import io.faro.transport.net.TlsOptions;
 import io.faro.transport.proto.TargetVersionRequest;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
-import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
@@ -71,26 +63,8 @@ final class TargetVersionLookup {
     try {
       Configuration configuration =
           Configuration.parseKnown(PropertiesFiles.read(launcher.configurationFile()), options);
-      Credential credential =
-          KeyRing.load(
-                  configuration.get(
-                      server
-                          ? ServerOptions.CLUSTER_KEY_FILE
-                          : CoordinatorOptions.CLUSTER_KEY_FILE))
-              .issue(Principal.of(role));
-      List<Address> coordinators =
-          server
-              ? configuration.get(ServerOptions.COORDINATORS)
-              : StoredPeers.readAddresses(configuration.get(CoordinatorOptions.DATA_DIR));
-      // Each member of a silent minority delays the call.
-      Duration timeout =
-          TIMEOUT.plus(RpcConnection.SILENCE_TIMEOUT.multipliedBy(coordinators.size() / 2));
       try (AdminClient client =
-          new AdminClient(
-              coordinators,
-              () -> credential,
-              Tls.forClient(configuration.find(TlsOptions.TRUST_FILE)),
-              timeout)) {
+          NodeClients.createClient(launcher.kind(), configuration, role, TIMEOUT)) {
         return Optional.of(request.apply(client, configuration));
       }
     } catch (IllegalArgumentException | RpcException e) {

@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.cli.support.Certificates;
+import io.faro.core.config.Configuration;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,16 +37,25 @@ class CheckMainTest {
     entries.put("tls.trust-file", trustFile.toString());
     entries.put("tls.certificate-file", identityFile.toString());
     entries.put("tls.key-file", identityFile.toString());
-    assertThatCode(() -> CheckMain.checkConfiguration(kind, () -> entries))
-        .doesNotThrowAnyException();
+    Supplier<Configuration> parser = () -> Configuration.parse(entries, CheckMain.getOptions(kind));
+    Configuration startConfiguration = parser.get();
+    assertThatCode(() -> CheckMain.checkFiles(kind, parser)).doesNotThrowAnyException();
 
     entries.put("advertised-address", "127.0.0.2:9700");
-    assertThatThrownBy(() -> CheckMain.checkConfiguration(kind, () -> entries))
+    assertThatThrownBy(() -> CheckMain.checkFiles(kind, parser))
         .hasMessageContainingAll("peers would refuse", "127.0.0.2");
 
     entries.remove("advertised-address");
-    Certificates.generate(directory, "untrusted", curveName).writeIdentity(identityFile);
-    assertThatThrownBy(() -> CheckMain.checkConfiguration(kind, () -> entries))
+    Certificates untrusted = Certificates.generate(directory, "untrusted", curveName);
+    untrusted.writeIdentity(identityFile);
+    assertThatThrownBy(() -> CheckMain.checkFiles(kind, parser))
+        .hasMessageContaining("peers would refuse");
+
+    Path newTrustFile = Files.writeString(directory.resolve("new.pem"), untrusted.certificatePem());
+    entries.put("tls.trust-file", newTrustFile.toString());
+    assertThatThrownBy(
+            () ->
+                ReachabilityCheck.checkIncomingConnections(kind, startConfiguration, () -> entries))
         .hasMessageContaining("peers would refuse");
   }
 }
