@@ -6,7 +6,7 @@
 
 **Fix.** The command fails for a server that was not dead at its start. For one that was, it says that no flush is confirmed. `maintenance run` goes on as before: it claims no flush, and waits for a new process.
 
-**Open** for a server that was dead before the command. The coordinators cannot tell a cut-off server from a host that needs its reboot (`MaintenanceLocksTest.deadServerThatStillRunsIsNotReportedAsDrained`, expected to fail).
+A server that was dead before the command was accepted until [maintenance-proof.md](maintenance-proof.md).
 
 **Test.** `MaintenanceIT.acquireFailsIfItsServerDiesBeforeTheFlush`, `releaseAwaitsTheRestartOfADeadOrDecommissioningServer`.
 

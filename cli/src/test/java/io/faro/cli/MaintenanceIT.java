@@ -101,7 +101,7 @@ class MaintenanceIT {
       if (exitCode == 0) {
         result.assertSuccess();
       } else {
-        result.assertFailure(exitCode, "'server-1' has returned with empty disks");
+        result.assertFailure(exitCode, "'server-1' has lost");
       }
     }
   }
@@ -125,6 +125,28 @@ class MaintenanceIT {
     assertThat(ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip())))
         .as("the background child, which run does not wait for")
         .hasValueSatisfying(child -> assertThat(child.destroy()).isTrue());
+  }
+
+  @Test
+  void repeatedRunDoesNotTakeAStartInProgressForItsRestart() throws Exception {
+    runAdmin(cluster, "maintenance run server-1 --command false").assertFailure(1, "code 1");
+    server.hold();
+    server.findProcess().ifPresent(Processes::terminate);
+    await().until(() -> server.findProcess().isEmpty());
+    Path calledFile = directory.resolve("called");
+    CompletableFuture<CommandResult> run =
+        startAdmin(
+            cluster, "maintenance run server-1 --command " + writeScript("touch " + calledFile));
+    await().until(() -> Files.deleteIfExists(calledFile));
+
+    server.release();
+
+    await().until(() -> run.isDone() || Files.exists(calledFile));
+    assertThat(run).isNotDone();
+    assertThat(getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_MAINTENANCE);
+    server.findProcess().ifPresent(Processes::terminate);
+    run.join().assertSuccess();
+    assertThat(server.getStartCount()).isEqualTo(3);
   }
 
   @Test
@@ -154,7 +176,7 @@ class MaintenanceIT {
     server.hold();
     server.findProcess().ifPresent(Processes::kill);
 
-    runAdmin(cluster, "maintenance acquire server-1").assertFailure(1, "died before");
+    runAdmin(cluster, "maintenance acquire server-1").assertFailure(1, "confirms no flush");
   }
 
   @Test
@@ -198,8 +220,8 @@ class MaintenanceIT {
     server.hold();
     server.findProcess().ifPresent(Processes::kill);
     await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_DEAD);
-    assertThat(runAdmin(cluster, "maintenance acquire server-1").assertSuccess().errorOutput())
-        .contains("has confirmed no flush");
+    runAdmin(cluster, "maintenance acquire server-1").assertFailure(1, "is dead", "--force");
+    runAdmin(cluster, "maintenance acquire server-1 --force").assertSuccess();
     runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 0")
         .assertFailure(4, "[server-1] to restart");
     server.release();

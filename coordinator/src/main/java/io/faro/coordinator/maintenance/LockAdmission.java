@@ -1,13 +1,18 @@
 package io.faro.coordinator.maintenance;
 
+import io.faro.coordinator.application.Applications;
 import io.faro.coordinator.membership.FleetLoad;
 import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.coordinator.state.LeaderClock;
 import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.WriteRefusal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Decides whether a set of servers may restart now. */
@@ -15,33 +20,67 @@ final class LockAdmission {
   /** Above this mean dirty fraction, the other servers cannot take the redirected writes. */
   private static final double MAX_DIRTY_FRACTION = 0.9;
 
+  private final LeaderClock clock;
   private final ClusterState state;
   private final Membership membership;
+  private final Applications applications;
+  private final DiskPacer pacer = new DiskPacer();
 
-  LockAdmission(ClusterState state, Membership membership) {
+  LockAdmission(
+      LeaderClock clock, ClusterState state, Membership membership, Applications applications) {
+    this.clock = clock;
     this.state = state;
     this.membership = membership;
+    this.applications = applications;
+  }
+
+  /** Samples the load of the fleet when that is due. */
+  void advance() {
+    if (!state.getLocks().isEmpty()) {
+      pacer.recordMaintenance(clock.getMillis());
+    }
+    if (pacer.isSampleDue(clock.getMillis())) {
+      Map<Long, ServerLoad> loads = new HashMap<>();
+      state.getServers().stream()
+          .filter(membership::isLive)
+          .map(server -> membership.getActivity(server).getHeartbeat())
+          .forEach(heartbeat -> loads.put(heartbeat.getIncarnation(), heartbeat.getLoad()));
+      pacer.addSample(loads, clock.getMillis());
+    }
   }
 
   /** Returns why {@code servers}, all of one domain, must wait; empty if they are admitted. */
   Optional<String> findBlockingReason(List<ServerRecord> servers) {
     return findConflictingLock(servers, servers.get(0).getMember().getDomain())
-        .or(() -> findFleetObstacle(servers));
+        .or(() -> findFleetBlockingReason(servers))
+        .or(applications::findEndangeredRead)
+        .or(
+            () ->
+                state.getLocks().isEmpty()
+                    ? pacer.findBlockingReason(clock.getMillis())
+                    : Optional.empty());
   }
 
   /** As {@link #findBlockingReason}, for {@code servers} that already have their lock. */
-  Optional<String> findFleetObstacle(List<ServerRecord> servers) {
+  Optional<String> findReadmissionBlockingReason(List<ServerRecord> servers) {
+    // A delayed read may be waiting for a stopped server of this lock, which only its owner starts.
+    boolean allLive = servers.stream().allMatch(membership::isLive);
+    return findFleetBlockingReason(servers)
+        .or(() -> allLive ? applications.findEndangeredRead() : Optional.empty());
+  }
+
+  private Optional<String> findFleetBlockingReason(List<ServerRecord> servers) {
     List<ServerRecord> otherDomainServers =
         listOtherDomainServers(servers.get(0).getMember().getDomain());
     return findUnavailableServer(otherDomainServers)
-        .or(() -> findCopyOrCapacityObstacle(servers, otherDomainServers));
+        .or(() -> findCopyOrCapacityBlockingReason(servers, otherDomainServers));
   }
 
   /**
    * Returns why the locked {@code server} may still have the only copy of a block. Admission does
    * not wait for the copies of recent writes, because only the drain ends those.
    */
-  Optional<String> findExitObstacle(ServerRecord server) {
+  Optional<String> findExitBlockingReason(ServerRecord server) {
     HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
     if (!membership.isLive(server)
         || listReceivers(listOtherDomainServers(server.getMember().getDomain())).isEmpty()) {
@@ -105,7 +144,7 @@ final class LockAdmission {
   }
 
   /** If no other domain takes writes, neither a second copy nor headroom can be waited for. */
-  private Optional<String> findCopyOrCapacityObstacle(
+  private Optional<String> findCopyOrCapacityBlockingReason(
       List<ServerRecord> servers, List<ServerRecord> otherDomainServers) {
     List<ServerRecord> receivers = listReceivers(otherDomainServers);
     if (receivers.isEmpty()) {

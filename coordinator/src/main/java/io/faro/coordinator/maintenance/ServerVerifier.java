@@ -22,6 +22,9 @@ public final class ServerVerifier {
 
   private static final long RETRY_MILLIS = 200;
 
+  /** A command that comes later than this needs a probe of its own. */
+  private static final long PASS_VALIDITY_MILLIS = 10_000;
+
   /** Sends a verify request to the server at an address. */
   public interface Prober {
     CompletableFuture<Empty> probe(Address address, VerifyRequest request);
@@ -78,7 +81,9 @@ public final class ServerVerifier {
 
   private Probe startProbe(ServerRecord server, @Nullable Probe previous) {
     Probe probe = new Probe(server.getRegistration().getIncarnation());
-    if (previous != null && previous.incarnation == probe.incarnation) {
+    if (previous != null
+        && previous.incarnation == probe.incarnation
+        && !previous.result.equals(VerificationResult.PASSED)) {
       probe.result = previous.result;
     }
     probesByServerId.put(Membership.getId(server), probe);
@@ -92,7 +97,7 @@ public final class ServerVerifier {
                       ? VerificationResult.PASSED
                       : toResult(RpcException.from(failure));
               probe.retryMillis =
-                  failure == null ? Long.MAX_VALUE : clock.getMillis() + RETRY_MILLIS;
+                  clock.getMillis() + (failure == null ? PASS_VALIDITY_MILLIS : RETRY_MILLIS);
               resultListener.run();
             },
             loop);

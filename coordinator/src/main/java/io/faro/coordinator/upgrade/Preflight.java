@@ -79,8 +79,7 @@ public final class Preflight {
         continue;
       }
       RpcException failure = answer.join().orElse(null);
-      // A process of version 0.1.0 cannot check; the verification after its restart remains.
-      if (failure == null || failure.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_METHOD) {
+      if (failure == null) {
         continue;
       }
       if (failure.getCode() == ErrorCode.ERROR_CODE_CONNECTION_FAILED) {

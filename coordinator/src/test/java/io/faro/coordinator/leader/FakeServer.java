@@ -42,9 +42,9 @@ final class FakeServer {
   boolean asksBeforeFirstStart = true;
   WriteRefusal writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
   String mountPoint = "/mnt/disk";
-  boolean checksVersions = true;
   CompletableFuture<Empty> checkResult =
       CompletableFuture.completedFuture(Empty.getDefaultInstance());
+  boolean checksVersions = true;
   boolean silent;
   boolean writesCheckpoint = true;
   String drainFailure = "";
@@ -108,11 +108,7 @@ final class FakeServer {
   }
 
   CompletableFuture<Empty> checkVersion(String checkedVersion) {
-    if (!checksVersions) {
-      return CompletableFuture.failedFuture(
-          new RpcException(ErrorCode.ERROR_CODE_UNKNOWN_METHOD, "unknown"));
-    }
-    return installedVersions.contains(checkedVersion)
+    return !checksVersions || installedVersions.contains(checkedVersion)
         ? checkResult
         : CompletableFuture.failedFuture(
             new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "not installed"));

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaintenanceLocksTest {
   private final FakeCluster cluster = new FakeCluster(21);
@@ -162,7 +161,11 @@ class MaintenanceLocksTest {
         cluster.registerApplication(
             RegisterApplicationRequest.newBuilder().setRequestId("r").setDiskDurability(true));
     AcquireLockRequest.Builder request =
-        AcquireLockRequest.newBuilder().addServers("s1").addServers("s21").setDrainRestarted(true);
+        AcquireLockRequest.newBuilder()
+            .addServers("s1")
+            .addServers("s21")
+            .setDrainRestarted(true)
+            .setAcceptStopped(true);
     acquire(request.setOwnerId(1));
     cluster.runSeconds(2);
     server.terminate();
@@ -174,12 +177,78 @@ class MaintenanceLocksTest {
   }
 
   @Test
-  @ExpectedToFail("A dead server that is only cut off looks like a host that needs a reboot")
-  void deadServerThatStillRunsIsNotReportedAsDrained() {
+  void deadServerThatStillRunsIsLockedOnlyByForce() {
     server.silent = true;
     cluster.runSeconds(30);
 
-    assertThat(acquire("s1").getDrained()).isEqualTo(server.drained);
+    assertThatThrownBy(() -> acquire("s1")).hasMessageContaining("'s1' is dead");
+    assertThat(cluster.getStatus().getLocksList()).isEmpty();
+    assertThat(
+            acquire(AcquireLockRequest.newBuilder().addServers("s1").setAcceptDead(true))
+                .getDrained())
+        .isTrue();
+  }
+
+  @Test
+  void stoppedServerIsLockedOnlyWhenItsNextProcessRuns() {
+    server.terminate();
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getWaitingReason()).contains("'s1' is restarting");
+    assertThat(cluster.getStatus().getLocksList()).isEmpty();
+
+    server.start();
+    cluster.runSeconds(2);
+    acquire("s1");
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getDrained()).isTrue();
+  }
+
+  @Test
+  void serverThatRestartedUnderItsLockDrainsAgainOnlyWhileNoOtherDomainIsDown() {
+    AcquireLockRequest.Builder request =
+        AcquireLockRequest.newBuilder().addServers("s1").setDrainRestarted(true).setOwnerId(1);
+    acquire(request);
+    server.terminate();
+    server.start();
+    cluster.servers.get(1).terminate();
+    cluster.runSeconds(2);
+
+    assertThat(acquire(request).getWaitingReason()).contains("'s2' of domain 1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"expired, healthy", "expired, failed", "forced, healthy", "unknown, failed"})
+  void releaseAfterTheEndOfTheLockStillChecksTheDisks(String lockEnd, String earlierState) {
+    server.disk = server.disk.toBuilder().setPath("/ssd").setState(earlierState).build();
+    cluster.runSeconds(2);
+    if (!lockEnd.equals("unknown")) {
+      acquire("s1");
+    }
+    if (lockEnd.equals("forced")) {
+      ReleaseLockRequest request =
+          ReleaseLockRequest.newBuilder().addServers("s1").setForce(true).build();
+      cluster.call(leader -> leader.locks.releaseLock(request));
+    }
+    cluster.runSeconds(65);
+    cluster.failOver();
+    restartWithoutDisk();
+
+    if (lockEnd.equals("expired") && earlierState.equals("failed")) {
+      assertThat(release("s1").getReleased()).isTrue();
+    } else {
+      assertThatThrownBy(() -> release("s1")).hasMessageContaining("'s1' has lost [/ssd]");
+    }
+  }
+
+  @Test
+  void releaseWithoutALockDoesNotTrustAnOldProbe() {
+    release("s1");
+    cluster.runSeconds(1);
+    assertThat(release("s1").getReleased()).isTrue();
+
+    server.probeFailure = "disk error";
+    cluster.runSeconds(60);
+    assertThat(release("s1").getReleased()).isFalse();
   }
 
   @Test
@@ -280,7 +349,8 @@ class MaintenanceLocksTest {
     cluster.runSeconds(2);
     server.terminate();
     cluster.runSeconds(50);
-    acquire("s1");
+    assertThatThrownBy(() -> acquire("s1"))
+        .hasMessageContaining("is renewed, but 's1' has stopped");
     cluster.runSeconds(58);
     assertThat(cluster.getStatus(server).getStatus())
         .isEqualTo(MemberStatus.MEMBER_STATUS_MAINTENANCE);

@@ -1,0 +1,27 @@
+# Maintenance commands succeed only on proof
+
+**Problem.** Three commands took missing information for success.
+
+| Case | What was missing | Now |
+|---|---|---|
+| A repeated `run` met a stopped server that was already starting. That start counted as the restart, and the reboot came during the next domain's wave: both were down for 14 s, with exit code 0. | The exit of a process that ran when the executable was called | The server drains after its start, and the executable is called for it again. `acquire` waits for the next process of a stopped server, and a renewal fails. |
+| `acquire` of a dead server | A flush: it may only be cut off | Refused before a lock is taken. `--force` is the way to reboot a dead host. `run` fails for a server that dies during its drain. |
+| `release` after the lock's expiry | The disks from before the lock, and a current probe | The server's record keeps its last lock entry. Without one, any failed disk fails the release. A passed probe counts for 10 s. |
+
+**Options for the repeated run**
+
+- Wait until the stopped server is back, and only then call the executable. It never returns if only the executable can start it, as with a hung pod.
+- Compare the process's start time with the call. A process can also start between the call and the shutdown.
+- Drain the new process, and wait a whole time to live for a late stop. Correct, but it holds a server out of service for up to 20 minutes.
+- Call the executable again (chosen). It costs one more restart of such a server.
+
+**Limit.** The coordinators see processes, not hosts. If a drained process crashes and its supervisor restarts it before the reboot takes effect, that still counts as the restart. So does the first start after `acquire --force`.
+
+**The Helm job** waited for `readyReplicas`, which counts a terminating pod until its probe fails. It now counts ready pods without a deletion timestamp.
+
+**Replaced tests**
+
+- `deadServerThatStillRunsIsNotReportedAsDrained`, an expected failure, became `deadServerThatStillRunsIsLockedOnlyByForce`.
+- `expiredLockStartsRepair` renews the lock of a stopped server. The renewal still takes effect, and the test now also requires its error.
+- `nextRunDoesNotWaitForAReadOfItsOwnStoppedServer` sets `accept_stopped`, as `run` does.
+- `MaintenanceIT` requires the refusal and `--force` where it accepted a warning, and matches two new messages.
