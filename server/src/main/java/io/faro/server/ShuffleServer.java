@@ -1,5 +1,6 @@
 package io.faro.server;
 
+import io.faro.transport.proto.Empty;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
@@ -63,7 +64,11 @@ public final class ShuffleServer implements AutoCloseable {
         network,
         files,
         keyRing,
-        (service, store) -> CompletableFuture.completedFuture(null));
+        (service, store) -> {
+          // A server inside another program has no installation or configuration file to check.
+          service.handle(Methods.CHECK_VERSION, call -> call.respond(Empty.getDefaultInstance()));
+          return CompletableFuture.completedFuture(null);
+        });
   }
 
   /** As the public method, and opens the port only when the future of {@code warmUp} completes. */
