@@ -1,6 +1,5 @@
 package io.faro.server;
 
-import io.faro.transport.proto.Empty;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
@@ -21,6 +20,7 @@ import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcService;
 import java.util.List;

@@ -78,7 +78,9 @@ final class ControlLoad implements AutoCloseable {
   /** Starts the servers over one heartbeat interval. One listener answers the probes of all. */
   void startServers(int serverCount) throws IOException {
     RpcService probeService =
-        new RpcService().handle(Methods.VERIFY, call -> call.respond(Empty.getDefaultInstance())).handle(Methods.CHECK_VERSION, call -> call.respond(Empty.getDefaultInstance()));
+        new RpcService()
+            .handle(Methods.VERIFY, call -> call.respond(Empty.getDefaultInstance()))
+            .handle(Methods.CHECK_VERSION, call -> call.respond(Empty.getDefaultInstance()));
     Address address =
         new RpcServer(platform, network, () -> keyRing, probeService)
             .listen(new Address("127.0.0.1", 0));
