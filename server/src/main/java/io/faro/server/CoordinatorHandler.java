@@ -132,8 +132,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     state.handlers.recordHeartbeatStart();
     RepairService.Progress progress = state.getRepairProgress();
     // Read before the loss count, which rises when hidden blocks return.
-    if (isDecommissioning() && (state.store.mayHideBlocks() || progress.hiddenBytes() > 0)) {
-      // Their size is unknown, and any amount keeps a decommission from finishing.
+    boolean holdsDecommission =
+        isDecommissioning()
+            && (state.store.mayHideBlocks() || progress.hiddenBytes() > 0 || progress.evacuating());
+    if (holdsDecommission) {
       progress = progress.addRecentBytes(1);
     }
     HeartbeatRequest.Builder request =
@@ -152,6 +154,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setAcceptsMapDelta(mapReceived)
             .setUnderReplicatedBytes(progress.pendingBytes())
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
+            .setDecommissionHoldBytes(holdsDecommission ? 1 : 0)
             .setHiddenBytes(progress.hiddenBytes())
             .setLoad(state.computeStatus(true).toLoad())
             .setMapSaved(state.confirmedMap.isSaved())

@@ -97,7 +97,7 @@ final class ServerComponents {
             new RepairService.Settings(
                 settings.repairBytesPerSecond(), settings.repairBatchBytes()),
             clusterMap.getVersion() == 0 ? null : clusterMap,
-            byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount),
+            counters,
             () -> loop.execute(() -> repairObserver.run()));
     this.forwardConnections = new ConnectionPool(peerClient, loop, Notification.Listener.NONE);
     this.forwarder = new Forwarder(forwardConnections);

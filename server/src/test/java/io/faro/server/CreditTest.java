@@ -51,11 +51,11 @@ class CreditTest extends ClusterFixture {
   }
 
   @Test
-  void reportsAFillingBufferBeforeItIsFull() {
+  void grantShrinksBeforeTheBufferIsFull() {
     cluster.startServers(1);
     TestClient client = cluster.connect(1);
     cluster.getFiles(1).blockSegmentWrites();
-    assertThat(client.push(REPLICATED_GROUP, 0).getFilling()).isFalse();
+    assertThat(client.push(REPLICATED_GROUP, 0).getGrantBytes()).isGreaterThan(512 << 10);
     PushRequest push = client.newPush(REPLICATED_GROUP).build();
 
     // Pipelined, and just under what the buffer admits.
@@ -65,7 +65,7 @@ class CreditTest extends ClusterFixture {
             .toList();
 
     assertThat(replies.stream().map(reply -> reply.join().response()).toList())
-        .anyMatch(PushResponse::getFilling);
+        .anyMatch(response -> response.getGrantBytes() < 512 << 10);
     cluster.getFiles(1).unblockSegmentWrites();
   }
 

@@ -1,5 +1,8 @@
 package io.faro.server;
 
+import io.faro.transport.proto.ServerPhase;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.faro.server.TestCluster.APPLICATION_ID;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.assertFailsWith;
@@ -41,6 +44,31 @@ class RepairTargetTest extends ClusterFixture {
 
     cluster.stop(1);
 
+    assertSurvivesCrash(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failedFlushEndsWithACopyOnDiskWhileTheOtherRackIsFull(boolean decommissioning) {
+    cluster.startServers(5);
+    for (int serverId = 1; serverId <= 5; serverId++) {
+      coordinator.setRack(serverId, serverId <= 3 ? 1 : 2);
+    }
+    for (int serverId : List.of(4, 5)) {
+      cluster.getFiles(serverId).setFreeBytes(0);
+      waitUntil(() -> cluster.getStatus(serverId).phase() == ServerPhase.SERVER_PHASE_DRAINING);
+    }
+    cluster.getFiles(1).setFailing(true);
+    pushCopies(1, 1, 2);
+    if (decommissioning) {
+      coordinator.setStatus(1, Member.Status.DECOMMISSIONING);
+    }
+    waitUntil(() -> coordinator.knowsCurrentMap(1));
+
+    cluster.stop(1);
+
+    assertThat(coordinator.getHeartbeat(1).getDecommissionHoldBytes() > 0)
+        .isEqualTo(decommissioning);
     assertSurvivesCrash(2);
   }
 

@@ -1,5 +1,6 @@
 package io.faro.server;
 
+import io.faro.core.placement.ClusterMap;
 import static io.faro.server.TestCluster.DISK_GROUP;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.assertFailsWith;
@@ -162,14 +163,14 @@ class RepairTest extends ClusterFixture {
   @Test
   void separatesCopiesThatAWriterPlacedBeforeItKnewTheRacks() {
     cluster.startServers(3);
-    int previousHash = getClusterMap().getTopologyHash();
+    ClusterMap previousMap = getClusterMap();
     coordinator.setRack(1, 1);
     coordinator.setRack(2, 1);
     coordinator.setRack(3, 2);
     waitUntilReplicated(1, 2, 3);
 
-    pushCopy(1, previousHash);
-    assertThat(pushCopy(2, previousHash).getMapVersion()).isEqualTo(getClusterMap().getVersion());
+    pushCopy(1, previousMap);
+    assertThat(pushCopy(2, previousMap).getMapVersion()).isEqualTo(getClusterMap().getVersion());
 
     TestClient client = cluster.connect(3);
     waitUntil(() -> client.readAttempts().contains(1L));
@@ -178,42 +179,18 @@ class RepairTest extends ClusterFixture {
   @Test
   void writeUnderAMapThatDiffersOnlyInAStatusStartsNoCheck() {
     cluster.startServers(3);
-    int previousHash = getClusterMap().getTopologyHash();
+    ClusterMap previousMap = getClusterMap();
     coordinator.setStatus(3, Member.Status.MAINTENANCE);
     waitUntilReplicated(1);
 
-    assertThat(pushCopy(1, previousHash).getMapVersion()).isZero();
+    assertThat(pushCopy(1, previousMap).getMapVersion()).isZero();
     assertThat(cluster.getStatus(1).underReplicatedBytes()).isZero();
   }
 
-  @Test
-  void writeWithoutAFailureHashIsCheckedIfItsApplicationKnewAReplacedServer() {
-    cluster.startServers(2);
-    coordinator.addFormerMember(2, TestCluster.APPLICATION_ID + 1);
-    waitUntil(() -> coordinator.isFullyReplicated(1));
-
-    cluster.connect(1).push(REPLICATED_GROUP, 1);
-
-    TestClient successor = cluster.connect(2);
-    waitUntil(() -> successor.readAttempts().contains(1L));
-  }
-
-  @Test
-  void writeWithoutAFailureHashIsCheckedWhileAWatchedServerIsDead() {
-    cluster.startServers(4);
-    markDead(4);
-    waitUntilReplicated(1);
-
-    pushCopy(1, getClusterMap().getTopologyHash());
-
-    TestClient client = cluster.connect(2);
-    waitUntil(() -> client.readAttempts().contains(1L));
-  }
-
-  private PushResponse pushCopy(int serverId, int topologyHash) {
+  private PushResponse pushCopy(int serverId, ClusterMap map) {
     TestClient client = cluster.connect(serverId);
     PushRequest.Builder request = client.newPush(REPLICATED_GROUP);
-    request.getSlicesBuilder(0).setTopologyHash(topologyHash);
+    request.getSlicesBuilder(0).setTopologyHash(map.getTopologyHash()).setFailureHash(map.getFailureHash());
     return client.push(request, client.newBlock(1));
   }
 

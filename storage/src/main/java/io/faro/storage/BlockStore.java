@@ -1,5 +1,6 @@
 package io.faro.storage;
 
+import java.util.function.Consumer;
 import io.faro.core.FeatureLevel;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
@@ -86,7 +87,7 @@ public interface BlockStore extends AutoCloseable {
    */
   boolean mayHideBlocks();
 
-  /** Returns whether a missing or unscanned disk may have blocks that {@link #listGroups} omits. */
+  /** Returns whether a missing or unscanned disk may have blocks that {@link #scanGroups} omits. */
   boolean mayHaveUnlistedBlocks();
 
   /** Reserves buffer and disk space for {@code byteCount} bytes of blocks, if both are free. */
@@ -153,19 +154,12 @@ public interface BlockStore extends AutoCloseable {
   List<StoredShuffle> listShuffles();
 
   /**
-   * Returns whether the heap can hold the result of {@link #listGroups}, and a small object for
-   * each group. It is false only if the directories had far more metadata than appends may create.
+   * Passes the groups to {@code pageConsumer} in pages of bounded size, on the calling thread and
+   * with no lock held. It includes each group that has blocks throughout the call.
    */
-  boolean hasHeapToListGroups();
+  void scanGroups(Consumer<List<StoredGroup>> pageConsumer);
 
-  /** Returns each group with blocks. */
-  List<StoredGroup> listGroups();
-
-  /** Returns the groups of the applications that have fewest, as many as fit in a full heap. */
-  List<StoredGroup> listGroupsOfSmallApplications();
-
-  /** Clears the single-copy mark, unless it was set again after {@code group} was listed. */
-  void clearSingleCopy(StoredGroup group);
+  RepairTable getRepairTable();
 
   /**
    * Completes when the blocks appended to {@code shuffle} so far are on disk. Fails if no disk can

@@ -1,5 +1,6 @@
 package io.faro.storage;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import io.faro.core.FeatureLevel;
@@ -281,23 +282,13 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
-  public boolean hasHeapToListGroups() {
-    return lock.call(catalog::hasHeapToListGroups);
+  public void scanGroups(Consumer<List<StoredGroup>> pageConsumer) {
+    catalog.scanGroups(pageConsumer);
   }
 
   @Override
-  public List<StoredGroup> listGroups() {
-    return lock.call(catalog::listGroups);
-  }
-
-  @Override
-  public List<StoredGroup> listGroupsOfSmallApplications() {
-    return lock.call(catalog::listGroupsOfSmallApplications);
-  }
-
-  @Override
-  public void clearSingleCopy(StoredGroup group) {
-    lock.run(() -> catalog.clearSingleCopy(group));
+  public RepairTable getRepairTable() {
+    return catalog.getRepairTable();
   }
 
   @Override

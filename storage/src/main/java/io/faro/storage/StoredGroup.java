@@ -18,4 +18,8 @@ public record StoredGroup(
   public ShuffleKey getShuffle() {
     return new ShuffleKey(applicationId, placement.shuffleId());
   }
+
+  public GroupKey getKey() {
+    return new GroupKey(applicationId, placement);
+  }
 }

@@ -166,17 +166,18 @@ class AppendTest extends StoreFixture {
     append(SHUFFLE, getPlacement(SHUFFLE), Block.listOfAttempt(0, 1, 76), true).synced().join();
     crash();
     open();
-    StoredGroup listed = store.listGroups().get(0);
+    StoredGroup listed = listGroups().get(0);
     assertThat(listed)
         .isEqualTo(new StoredGroup(7, getPlacement(SHUFFLE), 100, true, listed.version()));
 
+    RepairTable.Pass pass = startPass();
     append(SHUFFLE, getPlacement(SHUFFLE), Block.listOfAttempt(1, 1, 76), true).synced().join();
-    store.clearSingleCopy(listed);
-    assertThat(store.listGroups().get(0).singleCopy()).isTrue();
+    pass.finish(/* listingComplete= */ true);
+    assertThat(listGroups().get(0).singleCopy()).isTrue();
 
-    store.clearSingleCopy(store.listGroups().get(0));
+    startPass().finish(/* listingComplete= */ true);
     restart();
-    assertThat(store.listGroups().get(0).singleCopy()).isFalse();
+    assertThat(listGroups().get(0).singleCopy()).isFalse();
   }
 
   private void assertRejected(ByteBuffer payload, String message, PayloadSlice... slices) {

@@ -85,7 +85,7 @@ class GoldenFilesTest extends StoreFixture {
     List<Block> expected = new ArrayList<>(FIRST_RUN);
     expected.addAll(SECOND_RUN);
     assertBlocks(readAll(SHUFFLE), expected);
-    assertThat(store.listGroups())
+    assertThat(listGroups())
         .usingRecursiveFieldByFieldElementComparatorIgnoringFields("version")
         .containsExactlyInAnyOrder(
             new StoredGroup(7, getPlacement(SHUFFLE), 70 * 33, true, 0),

@@ -169,6 +169,17 @@ abstract class StoreFixture {
     return store.locate(new LocateQuery(shuffle, ALL_PARTITIONS, AttemptSet.ALL, 0, 0)).join();
   }
 
+  List<StoredGroup> listGroups() {
+    List<StoredGroup> groups = new ArrayList<>();
+    store.scanGroups(groups::addAll);
+    return groups;
+  }
+
+  RepairTable.Pass startPass() {
+    store.getRepairTable().offerAppendedGroups();
+    return store.getRepairTable().startPass();
+  }
+
   List<Block> readAll(ShuffleKey shuffle) {
     return read(shuffle, ALL_PARTITIONS, AttemptSet.ALL, 10_000);
   }

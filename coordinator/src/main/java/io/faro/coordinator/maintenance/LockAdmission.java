@@ -86,7 +86,7 @@ final class LockAdmission {
         || listReceivers(listOtherDomainServers(server.getMember().getDomain())).isEmpty()) {
       return Optional.empty();
     }
-    if (heartbeat.getUnderReplicatedBytes() > 0) {
+    if (heartbeat.getUnderReplicatedBytes() > heartbeat.getDecommissionHoldBytes()) {
       return Optional.of(describeUnderReplication(server, heartbeat));
     }
     return heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING

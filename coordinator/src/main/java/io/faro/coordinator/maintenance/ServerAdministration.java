@@ -115,11 +115,9 @@ public final class ServerAdministration {
         && heartbeat.getKnownMapVersion()
             >= Math.max(
                 server.getDecommissionMapVersion(), state.getCluster().getRepairMapVersion())
-        && heartbeat.getUnderReplicatedBytes() == 0
-        && listMissingDisks(server).isEmpty();
+        && heartbeat.getUnderReplicatedBytes() == 0;
   }
 
-  /** Servers before 0.2.1 do not count what such a disk may hold as under-replicated. */
   private List<String> listMissingDisks(ServerRecord server) {
     return membership.getActivity(server).getHeartbeat().getLoad().getDisksList().stream()
         .filter(disk -> disk.getState().equals("missing"))

@@ -1,5 +1,6 @@
 package io.faro.server.cache;
 
+import java.util.LinkedHashSet;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
@@ -88,15 +89,13 @@ public final class CacheHandoff {
 
   /** Releases the peers that stood by for the previous process, whose buffer this one has. */
   public void releasePreviousPeers() {
-    if (!store.hasHeapToListGroups()) {
-      return;
-    }
-    standbyPeers =
-        buildRequests(
-                store.listGroups().stream()
-                    .map(group -> new GroupKey(group.applicationId(), group.placement()))
-                    .toList())
-            .keySet();
+    Set<Address> peers = new LinkedHashSet<>();
+    store.scanGroups(
+        page ->
+            page.stream()
+                .flatMap(group -> ownership.listPeers(group.getKey()).stream())
+                .forEach(peer -> peers.add(peer.address())));
+    standbyPeers = peers;
     sendGroups(List.of());
   }
 

@@ -11,6 +11,7 @@ public enum Counter {
   EXPIRED_CREDITS("Credits that no push used in time"),
   HOT_GROUP_SIGNALS("Slices that were answered with a higher split level"),
   ERASED_STARTS("1 if this process found its server's data directories erased or replaced"),
+  CHECKED_GROUPS("Comparisons of a group's blocks with those of its peers"),
   REPAIRED_BYTES("Bytes that repair and decommission copied to peers");
 
   private final String description;

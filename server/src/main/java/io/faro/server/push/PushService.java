@@ -42,7 +42,7 @@ import java.util.function.Supplier;
 
 /** Admits pushes, grants credits and appends blocks to the store. Thread-safe. */
 public final class PushService {
-  /** A writer of 0.1.0 takes a server for failed if it does not answer within 30 s. */
+  /** The writer then asks again, so a request that it has given up does not stay queued. */
   private static final Duration MAX_CREDIT_WAIT = Duration.ofSeconds(10);
 
   private final Platform platform;
@@ -235,8 +235,7 @@ public final class PushService {
     }
     response
         .setGrantBytes(grantBytes)
-        .setCongested(admissibleBytes <= 2L * pushBytes)
-        .setFilling(grantBytes < Limits.MAX_PUSH_BYTES / GrantCalculator.SPACE_DIVISOR);
+        .setCongested(admissibleBytes <= 2L * pushBytes);
   }
 
   private synchronized void startPush() {

@@ -1,6 +1,5 @@
 package io.faro.server.repair;
 
-import io.faro.core.Durability;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.ClusterMap;
@@ -32,7 +31,6 @@ final class GroupCopier {
       BlockStore store,
       PeerClient peers,
       CopyThrottle throttle,
-      SyncedGroups syncedGroups,
       EventLoop loop,
       int batchBytes) {}
 
@@ -129,18 +127,6 @@ final class GroupCopier {
       throw new IllegalStateException(
           unregisteredHolder.describe() + " has not registered since its start");
     }
-    if (goal.sync()) {
-      context.syncedGroups.add(group, goal.peers());
-    }
-    checkListing();
-  }
-
-  /** No other server can restore a single copy that an unavailable disk hides. */
-  private void checkListing() {
-    if (listingIncomplete
-        && (group.singleCopy() || group.placement().durability() == Durability.DISK)) {
-      throw new IllegalStateException("a failed, hung or missing disk may hold the only copy");
-    }
   }
 
   private CompletableFuture<Void> copyPage(CopyTracker tracker) {
@@ -211,14 +197,12 @@ final class GroupCopier {
             group,
             tracker.getIncompleteAttempts(),
             goal.sync(),
-            (page, flushed) -> {
-              if (flushed || !goal.sync() || context.syncedGroups.contains(group, goal.peers())) {
+            page -> {
                 BlockIndex neededCopies = tracker.filterIncomplete(page);
                 pages.add(neededCopies);
                 if (neededCopies.size() > 0) {
                   recordHolder(peer);
                 }
-              }
             })
         .thenApplyAsync(
             ignored -> pages.stream().filter(page -> page.size() > 0).toList(), context.loop);

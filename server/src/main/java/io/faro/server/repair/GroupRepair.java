@@ -16,6 +16,7 @@ final class GroupRepair {
   private final ClusterMap map;
   private final Member self;
   private final boolean leaving;
+  private final boolean flushFailed;
   private final boolean registered;
   private final Durability durability;
   private final List<Member> order;
@@ -27,12 +28,14 @@ final class GroupRepair {
       ClusterMap map,
       Member self,
       boolean leaving,
+      boolean flushFailed,
       boolean registered) {
     this.context = context;
     this.group = group;
     this.map = map;
     this.self = self;
     this.leaving = leaving;
+    this.flushFailed = flushFailed;
     this.registered = registered;
     this.durability = group.placement().durability();
     this.order = CandidateOrder.compute(group.applicationId(), group.placement(), map);
@@ -52,7 +55,7 @@ final class GroupRepair {
             context.loop())
         .exceptionallyComposeAsync(
             failure ->
-                addInterimCopy(widestGoal)
+                flushFailed ? copyGroup(RepairPolicy.computeSavedGoal(order, self)) : addInterimCopy(widestGoal)
                     .exceptionally(interimFailure -> false)
                     .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
             context.loop());
@@ -79,7 +82,6 @@ final class GroupRepair {
             : map.getTopologyHash();
     // A last copy cannot be repaired anyway. A failed flush must not wait for a leader, and the
     // start that follows it has every group checked.
-    boolean flushFailed = leaving && RepairPolicy.isLive(self);
     boolean requiresRegistration = !goal.sync() && !flushFailed;
     return goal.copyCount() > 0 && goal.peers().isEmpty()
         ? CompletableFuture.failedFuture(

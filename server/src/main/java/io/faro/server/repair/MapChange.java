@@ -1,5 +1,7 @@
 package io.faro.server.repair;
 
+import org.jspecify.annotations.Nullable;
+import io.faro.storage.RepairTable.Cause;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
@@ -12,16 +14,6 @@ import java.util.stream.Stream;
 
 /** The difference between two cluster maps, and what it means for the copies of a group. */
 final class MapChange {
-  enum Effect {
-    NONE,
-    /** No block was lost, but a copy may be on a server where it no longer counts. */
-    MISPLACEMENT,
-    /** Only the holder's own copy may be lost, which the other holder restores. */
-    OWN_LOSS,
-    /** A copy may be lost, and the holder's may be the last that counts. */
-    LOSS
-  }
-
   private final ClusterMap previousMap;
   private final ClusterMap currentMap;
   private final Set<Integer> idsWithDataLoss = new HashSet<>();
@@ -63,26 +55,23 @@ final class MapChange {
     return idsWithDataLoss.stream().anyMatch(serverId -> serverId != holderId);
   }
 
-  /** Returns the effect on the copies of a group that the server {@code holderId} stores. */
-  Effect computeEffect(StoredGroup group, int holderId) {
-    if (isEmpty()) {
-      return Effect.NONE;
-    }
+  /** Returns why the server {@code holderId} must check {@code group}, or null if it need not. */
+  @Nullable Cause findCause(StoredGroup group, int holderId) {
     // A removed server is only in the previous list, and a new one only in the current list.
     List<Member> previous = listWatched(group, previousMap);
     List<Member> current = listWatched(group, currentMap);
     if (streamServerIds(previous, current)
         .anyMatch(serverId -> serverId != holderId && idsWithDataLoss.contains(serverId))) {
-      return Effect.LOSS;
+      return Cause.LOSS;
     }
     boolean misplaced =
         hasMovedServer(previous, current)
             || (RepairPolicy.selectSeparation(previous) == Separation.DOMAIN
                 && RepairPolicy.selectSeparation(current) == Separation.RACK_AND_DOMAIN);
     if (idsWithDataLoss.contains(holderId)) {
-      return misplaced ? Effect.LOSS : Effect.OWN_LOSS;
+      return misplaced ? Cause.LOSS : Cause.OWN_LOSS;
     }
-    return misplaced ? Effect.MISPLACEMENT : Effect.NONE;
+    return misplaced ? Cause.MISPLACEMENT : null;
   }
 
   private boolean hasMovedServer(List<Member> previous, List<Member> current) {

@@ -26,7 +26,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** The requests that repair sends to other servers. Confined to the repair loop. */
 final class PeerClient implements AutoCloseable {
@@ -54,14 +54,14 @@ final class PeerClient implements AutoCloseable {
 
   /**
    * Passes each page of the peer's blocks of {@code group} and {@code attempts} to {@code sink}.
-   * With {@code flush}, the sink also gets whether the peer confirms that the blocks are on disk.
+   * With {@code flush}, it omits a page unless the peer confirms that its blocks are on disk.
    */
   CompletableFuture<Void> listBlocks(
       Member peer,
       StoredGroup group,
       AttemptSet attempts,
       boolean flush,
-      BiConsumer<BlockIndex, Boolean> sink) {
+      Consumer<BlockIndex> sink) {
     LocateRequest request =
         LocateRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -164,14 +164,14 @@ final class PeerClient implements AutoCloseable {
   }
 
   private CompletableFuture<Void> listPages(
-      RpcConnection connection, LocateRequest request, BiConsumer<BlockIndex, Boolean> sink) {
+      RpcConnection connection, LocateRequest request, Consumer<BlockIndex> sink) {
     return connection
         .call(Methods.LOCATE, request, REQUEST_TIMEOUT)
         .thenComposeAsync(
             page -> {
-              sink.accept(
-                  BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()),
-                  page.getFlushed());
+              if (page.getFlushed() || !request.getFlush()) {
+                sink.accept(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+              }
               return page.getNextCursor() <= request.getCursor()
                   ? CompletableFuture.completedFuture(null)
                   : listPages(

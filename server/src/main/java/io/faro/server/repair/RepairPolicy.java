@@ -1,5 +1,6 @@
 package io.faro.server.repair;
 
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.Member;
@@ -101,6 +102,19 @@ final class RepairPolicy {
     return new Goal(peers, 1, false, Separation.DOMAIN);
   }
 
+  /**
+   * Returns one copy on the disk of any other server. That saves a block, which is all that a stop
+   * needs. The stop then counts as a crash, so that server restores the second copy.
+   */
+  static Goal computeSavedGoal(List<Member> order, Member self) {
+    List<Member> peers =
+        order.stream()
+            .filter(member -> isLive(member) && member.serverId() != self.serverId())
+            .limit(MAX_INTERIM_TARGETS)
+            .toList();
+    return new Goal(peers, 1, true, Separation.DOMAIN);
+  }
+
   private static Goal computeGoal(
       List<Member> watched, Member self, Durability durability, boolean leaving, int targetCount) {
     List<Member> peers =
@@ -144,6 +158,12 @@ final class RepairPolicy {
 
   static boolean isLive(Member member) {
     return !isDead(member) && member.status() != Member.Status.DECOMMISSIONING;
+  }
+
+  /** A dead server may be cut off from the coordinators only, and its crash changes no map. */
+  static boolean hasDeadPeer(ClusterMap map, int serverId) {
+    return map.getMembers().stream()
+        .anyMatch(member -> member.serverId() != serverId && isDead(member));
   }
 
   static boolean isDead(Member member) {

@@ -1,5 +1,7 @@
 package io.faro.server.repair;
 
+import io.faro.server.metrics.Counters;
+import io.faro.server.metrics.Counter;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateOrder;
@@ -9,7 +11,10 @@ import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
-import io.faro.server.repair.RepairQueue.Pass;
+import io.faro.storage.GroupKey;
+import io.faro.storage.RepairTable;
+import io.faro.storage.RepairTable.Cause;
+import io.faro.storage.RepairTable.Pass;
 import io.faro.storage.BlockStore;
 import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageStatistics;
@@ -39,8 +44,10 @@ import org.slf4j.LoggerFactory;
 public final class RepairService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
   private static final int MAX_CONCURRENT_PASSES = 4;
-  private static final Duration SCAN_DELAY = Duration.ofMillis(250);
-  private static final Duration DELETION_CHECK_DELAY = Duration.ofSeconds(5);
+
+  /** An append waits this long for its pass, so that its other copy and later appends arrive. */
+  private static final Duration TICK_DELAY = Duration.ofMillis(250);
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final long MIN_HIDDEN_RETRY_SECONDS = 10;
   private static final long MAX_HIDDEN_RETRY_SECONDS = 300;
@@ -60,15 +67,17 @@ public final class RepairService implements AutoCloseable {
    * @param backlogBytes the part of {@code pendingBytes} that is not only due to recent appends
    * @param hiddenBytes further bytes that may lack a copy, and that an unavailable disk hides
    * @param leaving whether {@code pendingBytes} assumes that this server's copies disappear
+   * @param evacuating whether it also accepts a single copy on another server's disk
    */
   public record Progress(
       ClusterMap clusterMap,
       long pendingBytes,
       long backlogBytes,
       long hiddenBytes,
-      boolean leaving) {
+      boolean leaving,
+ boolean evacuating) {
     public Progress addRecentBytes(long byteCount) {
-      return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving);
+      return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving, evacuating);
     }
 
     /** Returns an upper bound of the bytes that lack a copy. */
@@ -77,35 +86,27 @@ public final class RepairService implements AutoCloseable {
     }
   }
 
+  /** What the marks in the table account for. */
+  private record Scope(
+      ClusterMap clusterMap, boolean leaving, boolean evacuating, boolean mayHaveUnlistedLastCopy) {}
+
   private final BlockStore store;
+  private final RepairTable table;
   private final EventLoop loop;
   private final GroupCopier.Context context;
-  private final RepairQueue queue;
+  private final GroupSelector selector;
+  private final Counters counters;
   private final Runnable onSettled;
-
-  private final AtomicBoolean scanScheduled = new AtomicBoolean();
-
-  /** Bytes that need a copy and were appended after the last scan. */
-  private final AtomicLong unscannedBytes = new AtomicLong();
-
-  /**
-   * The groups that got a slice whose other copy may be misplaced, after the last scan, and whether
-   * it may be on a former member. Its own lock.
-   */
-  private final Map<RepairQueue.Key, Boolean> misplacedGroups = new LinkedHashMap<>();
-
-  /** They become backlog after the next scan, unless a deletion of their group failed them. */
-  private final List<Pass> failedPasses = new ArrayList<>();
-
-  private volatile Progress progress;
+  private final AtomicBoolean tickScheduled = new AtomicBoolean();
+  private volatile Scope scope;
   private volatile int serverId;
   private volatile boolean leaving;
   private volatile ClusterMap clusterMap = ClusterMap.EMPTY;
   private volatile boolean registered;
+  private Progress announcedProgress;
   private boolean evacuating;
   private boolean excluded;
-  private boolean suspended;
-  private boolean deletionCheckScheduled;
+  private boolean retryScheduled;
   private boolean hiddenRetryScheduled;
   private long hiddenRetrySeconds = MIN_HIDDEN_RETRY_SECONDS;
   private int runningPassCount;
@@ -125,24 +126,25 @@ public final class RepairService implements AutoCloseable {
       BlockStore store,
       Settings settings,
       @Nullable ClusterMap accountedMap,
-      LongConsumer copiedBytesCounter,
+      Counters counters,
       Runnable onSettled) {
     Platform platform = client.platform();
     this.store = store;
     this.loop = platform.newEventLoop("repair");
-    this.queue = new RepairQueue(accountedMap);
+    this.table = store.getRepairTable();
+    this.selector = new GroupSelector(store, accountedMap);
+    this.counters = counters;
     this.onSettled = onSettled;
-    this.progress =
-        new Progress(accountedMap == null ? ClusterMap.EMPTY : accountedMap, 0, 0, 0, false);
+    this.scope = new Scope(accountedMap == null ? ClusterMap.EMPTY : accountedMap, false, false, false);
+    this.announcedProgress = getProgress();
     CopyThrottle throttle =
         new CopyThrottle(
-            platform, loop, () -> computeRate(settings.maxBytesPerSecond()), copiedBytesCounter);
+            platform, loop, () -> computeRate(settings.maxBytesPerSecond()), byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount));
     this.context =
         new GroupCopier.Context(
             store,
             new PeerClient(client, loop),
             throttle,
-            new SyncedGroups(),
             loop,
             settings.batchBytes());
   }
@@ -150,10 +152,10 @@ public final class RepairService implements AutoCloseable {
   public void updateClusterMap(ClusterMap map, int ownServerId) {
     loop.execute(
         () -> {
-          // Set before the scan, which thus lists every append that matched the previous map.
+          // Set before the scan, which thus includes every append that matched the previous map.
           clusterMap = map;
           serverId = ownServerId;
-          scanGroups();
+          updateGroups();
         });
   }
 
@@ -161,20 +163,15 @@ public final class RepairService implements AutoCloseable {
   public CompletableFuture<Void> recheckGroups() {
     return CompletableFuture.runAsync(
         () -> {
-          queue.forgetAccountedMap();
-          scanGroups();
+          selector.forgetAccountedMap();
+          updateGroups();
         },
         loop);
   }
 
   /** Notices that a disk has become missing, or has been given up. Call it periodically. */
   public void checkDisks() {
-    loop.execute(
-        () -> {
-          if (store.mayHaveUnlistedBlocks() != queue.hasUnlistedBlocks()) {
-            scheduleScan();
-          }
-        });
+    loop.execute(this::updateGroups);
   }
 
   /** Records that a leader knows this process. */
@@ -182,13 +179,17 @@ public final class RepairService implements AutoCloseable {
     registered = true;
   }
 
-  /** Starts or stops copying every block away, as for a decommission. */
+  /** Starts or stops copying every block away, because the flush of a stop has failed. */
   public void setEvacuating(boolean evacuate) {
     loop.execute(
         () -> {
           if (evacuating != evacuate) {
             evacuating = evacuate;
-            scanGroups();
+            if (!evacuate && scope.evacuating) {
+              // The passes may have accepted fewer copies than a decommission needs.
+              selector.markAllGroups(Cause.MISPLACEMENT);
+            }
+            updateGroups();
           }
         });
   }
@@ -199,7 +200,7 @@ public final class RepairService implements AutoCloseable {
         () -> {
           if (excluded != value) {
             excluded = value;
-            scanGroups();
+            updateGroups();
           }
         });
   }
@@ -213,71 +214,47 @@ public final class RepairService implements AutoCloseable {
   public long recordAppend(
       long applicationId, PayloadSlice slice, boolean singleCopy, PushSlice header) {
     ClusterMap map = clusterMap;
-    boolean misplaced = mayBeMisplaced(applicationId, slice.placement(), header, map);
-    if (misplaced) {
-      synchronized (misplacedGroups) {
-        misplacedGroups.merge(
-            new RepairQueue.Key(applicationId, slice.placement()),
-            mayBeOnFormerMember(applicationId, header, map),
-            Boolean::logicalOr);
-      }
+    boolean misplaced =
+        slice.placement().durability() == Durability.REPLICATED && !matchesHashes(header, map);
+    if (misplaced || leaving) {
+      boolean mayBeLast =
+          RepairPolicy.hasDeadPeer(map, serverId)
+              || (misplaced && mayBeOnFormerMember(applicationId, header, map));
+      table.markGroup(
+          new GroupKey(applicationId, slice.placement()),
+          mayBeLast ? Cause.LAST_COPY_APPEND : Cause.APPEND);
     }
-    boolean needsCheck = singleCopy || misplaced || leaving;
-    if (needsCheck) {
-      unscannedBytes.addAndGet(slice.byteCount());
-    }
-    if (needsCheck || !slice.placement().pinnedServerIds().contains(serverId)) {
-      scheduleScan();
+    if (misplaced || leaving || singleCopy) {
+      scheduleTick();
     }
     return misplaced ? map.getVersion() : 0;
   }
 
   public Progress getProgress() {
-    // A scan publishes its progress before it subtracts from unscannedBytes.
-    long recentBytes = unscannedBytes.get();
-    return progress.addRecentBytes(recentBytes);
+    // Groups are marked before the scope is published, hence this order.
+    Scope current = scope;
+    RepairTable.Totals totals = table.getTotals();
+    return new Progress(
+        current.clusterMap,
+        totals.pendingBytes(),
+        totals.backlogBytes(),
+        // Unlisted blocks have no known size.
+        Math.max(totals.hiddenBytes(), current.mayHaveUnlistedLastCopy ? 1 : 0),
+        current.leaving,
+        current.evacuating);
   }
 
   @Override
   public void close() {
-
     context.peers().close();
     loop.execute(() -> closed = true);
   }
 
-  /**
-   * Returns whether the slice's other copy may be on a server whose loss this one would not notice.
-   * That includes one that has already failed: a dead server may be cut off from the coordinators
-   * only and still take writes, and its crash does not change the map again.
-   */
-  private static boolean mayBeMisplaced(
-      long applicationId, GroupPlacement placement, PushSlice header, ClusterMap map) {
-    if (placement.durability() == Durability.DISK) {
-      return false;
-    }
-    if (header.getTopologyHash() != 0 && header.getTopologyHash() != map.getTopologyHash()) {
-      return true;
-    }
-    if (header.getFailureHash() != 0) {
-      return header.getFailureHash() != map.getFailureHash();
-    }
-    if (header.getTopologyHash() == 0 && hasRemovedPrimary(placement, map)) {
-      return true;
-    }
-    // A client before 0.2.1 also keeps its connection to a process that has been replaced.
-    Predicate<Member> mayHaveFailed =
-        member -> RepairPolicy.isDead(member) || wasReplacedDuring(applicationId, member, map);
-    return map.getMembers().stream().anyMatch(mayHaveFailed)
-        && RepairPolicy.listWatched(CandidateOrder.compute(applicationId, placement, map)).stream()
-            .anyMatch(mayHaveFailed);
-  }
-
-  private static boolean hasRemovedPrimary(GroupPlacement placement, ClusterMap map) {
-    return map.getFormerMembers().stream()
-        .map(former -> former.member().serverId())
-        .anyMatch(
-            serverId ->
-                placement.pinnedServerIds().contains(serverId) && map.findMember(serverId) == null);
+  /** Returns whether this server would notice the loss of the slice's other copy. */
+  private static boolean matchesHashes(PushSlice header, ClusterMap map) {
+    return header.getTopologyHash() == 0
+        || (header.getTopologyHash() == map.getTopologyHash()
+            && header.getFailureHash() == map.getFailureHash());
   }
 
   /**
@@ -293,89 +270,32 @@ public final class RepairService implements AutoCloseable {
                         || map.findMember(former.member().serverId()) != null));
   }
 
-  private static boolean wasReplacedDuring(long applicationId, Member member, ClusterMap map) {
-    for (FormerMember former : map.getFormerMembers()) {
-      if (former.member().serverId() == member.serverId()
-          && applicationId < former.nextApplicationId()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
   private @Nullable Member findSelf() {
     return excluded ? NON_MEMBER : clusterMap.findMember(serverId);
   }
 
-  private void scheduleScan() {
-    if (!scanScheduled.get() && scanScheduled.compareAndSet(false, true)) {
+  private void scheduleTick() {
+    if (!tickScheduled.get() && tickScheduled.compareAndSet(false, true)) {
       loop.schedule(
-          SCAN_DELAY,
+          TICK_DELAY,
           () -> {
-            scanScheduled.set(false);
-            scanGroups();
+            tickScheduled.set(false);
+            table.offerAppendedGroups();
+            updateGroups();
           });
     }
   }
 
-  private void scanGroups() {
+  private void updateGroups() {
     Member self = findSelf();
     if (self == null || closed) {
       return;
     }
     leaving = evacuating || self.status() == Member.Status.DECOMMISSIONING;
-    updateSuspension();
-    // The reverse of an append's order, so that the scan covers all bytes that it subtracts.
-    long scannedBytes = unscannedBytes.get();
-    Map<RepairQueue.Key, Boolean> misplacedKeys = takeMisplacedGroups();
-    queue.setHasUnlistedBlocks(store.mayHaveUnlistedBlocks());
-    // The remaining copy is safe from a second crash as soon as it is on disk.
-    List<StoredGroup> groups =
-        suspended ? store.listGroupsOfSmallApplications() : store.listGroups();
-    queue.update(groups, clusterMap, self.serverId(), leaving).stream()
-        .map(StoredGroup::getShuffle)
-        .distinct()
-        .forEach(store::flush);
-    if (suspended) {
-      queue.markUpdatePartial();
-    }
-    misplacedKeys.forEach(queue::markMisplaced);
-    failedPasses.forEach(queue::failPass);
-    failedPasses.clear();
-    publishProgress();
-    if (scannedBytes > 0 && unscannedBytes.addAndGet(-scannedBytes) + progress.pendingBytes == 0) {
-      onSettled.run();
-    }
+    selector.update(clusterMap, self.serverId(), leaving);
+    scope = new Scope(clusterMap, leaving, evacuating, selector.mayHaveUnlistedLastCopy());
+    announceProgress();
     startPasses();
-  }
-
-  /**
-   * While a list of all groups would exhaust the heap, scans omit the applications that have most,
-   * and every byte counts as pending. They repeat until the list fits.
-   */
-  private void updateSuspension() {
-    boolean wasSuspended = suspended;
-    suspended = !store.hasHeapToListGroups();
-    if (suspended && !wasSuspended) {
-      LOG.error(
-          "Repair of the largest applications waits, because their groups fill the heap: delete shuffles, evict the application that has most, or raise -Xmx");
-    }
-    if (suspended) {
-      scheduleDeletionCheck();
-    }
-  }
-
-  /** Schedules a scan that notices deleted groups, because a deletion starts none. */
-  private void scheduleDeletionCheck() {
-    if (!deletionCheckScheduled) {
-      deletionCheckScheduled = true;
-      loop.schedule(
-          DELETION_CHECK_DELAY,
-          () -> {
-            deletionCheckScheduled = false;
-            scheduleScan();
-          });
-    }
   }
 
   /**
@@ -389,32 +309,25 @@ public final class RepairService implements AutoCloseable {
           Duration.ofSeconds(hiddenRetrySeconds),
           () -> {
             hiddenRetryScheduled = false;
-            if (progress.hiddenBytes > 0 && !closed) {
+            if (getProgress().hiddenBytes > 0 && !closed) {
               hiddenRetrySeconds = Math.min(2 * hiddenRetrySeconds, MAX_HIDDEN_RETRY_SECONDS);
-              queue.retryHiddenGroups();
-              scanGroups();
+              table.retryHiddenGroups();
+              updateGroups();
             }
           });
-    }
-  }
-
-  private Map<RepairQueue.Key, Boolean> takeMisplacedGroups() {
-    synchronized (misplacedGroups) {
-      Map<RepairQueue.Key, Boolean> keys = new LinkedHashMap<>(misplacedGroups);
-      misplacedGroups.clear();
-      return keys;
     }
   }
 
   private void startPasses() {
     Member self = findSelf();
     while (self != null && !closed && runningPassCount < MAX_CONCURRENT_PASSES) {
-      Pass pass = queue.startPass();
+      Pass pass = table.startPass();
       if (pass == null) {
         return;
       }
       runningPassCount++;
-      new GroupRepair(context, pass.group(), clusterMap, self, leaving, registered)
+      counters.add(Counter.CHECKED_GROUPS, 1);
+      new GroupRepair(context, pass.getGroup(), clusterMap, self, leaving, evacuating, registered)
           .run()
           .whenCompleteAsync(
               (listingComplete, failure) ->
@@ -426,35 +339,37 @@ public final class RepairService implements AutoCloseable {
   private void finishPass(Pass pass, boolean listingComplete, @Nullable Throwable failure) {
     runningPassCount--;
     if (failure == null) {
-      store.clearSingleCopy(pass.group());
-      queue.finishPass(pass, listingComplete);
+      pass.finish(listingComplete);
     } else {
-      failedPasses.add(pass);
-      scheduleScan();
-      logFailure(pass.group(), failure);
-      loop.schedule(
-          RETRY_DELAY,
-          () -> {
-            queue.releasePass(pass);
-            scheduleScan();
-          });
+      pass.fail();
+      logFailure(pass.getGroup(), failure);
+      scheduleRetry();
     }
-    publishProgress();
+    announceProgress();
     startPasses();
   }
 
-  private void publishProgress() {
-    Progress previous = progress;
-    long uncheckedBytes = suspended ? store.getStatistics().storedBytes() : 0;
-    progress =
-        new Progress(
-            clusterMap,
-            Math.max(uncheckedBytes, queue.getPendingBytes()),
-            Math.max(uncheckedBytes, queue.getBacklogBytes()),
-            queue.getHiddenBytes(),
-            leaving);
+  private void scheduleRetry() {
+    if (!retryScheduled) {
+      retryScheduled = true;
+      loop.schedule(
+          RETRY_DELAY,
+          () -> {
+            retryScheduled = false;
+            table.offerFailedGroups();
+            startPasses();
+          });
+    }
+  }
+
+  private void announceProgress() {
+    Progress previous = announcedProgress;
+    Progress progress = getProgress();
+    announcedProgress = progress;
+    if (progress.pendingBytes > 0) {
+      scheduleTick();
+    }
     if (progress.hiddenBytes > 0) {
-      scheduleDeletionCheck();
       scheduleHiddenRetry();
     } else if (progress.pendingBytes == 0) {
       hiddenRetrySeconds = MIN_HIDDEN_RETRY_SECONDS;
@@ -465,7 +380,7 @@ public final class RepairService implements AutoCloseable {
     }
     if (backlogFlipped
         || (previous.pendingBytes == 0) != (progress.pendingBytes == 0)
-        || previous.clusterMap.getVersion() != clusterMap.getVersion()) {
+        || previous.clusterMap.getVersion() != progress.clusterMap.getVersion()) {
       onSettled.run();
     }
   }

@@ -1,5 +1,10 @@
 package io.faro.storage.catalog;
 
+import java.util.function.Function;
+import java.util.Optional;
+import java.util.NavigableMap;
+import io.faro.storage.RepairTable;
+import io.faro.storage.GroupKey;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.storage.StoredGroup;
@@ -24,10 +29,14 @@ public final class Catalog {
    */
   private static final Duration WATERMARK_RETENTION = Duration.ofHours(1);
 
+  /** A scan of the groups releases the store lock after about this many. */
+  private static final int SCAN_PAGE_SIZE = 1024;
+
   private final StoreContext context;
   private final Consumer<Run> deletionHandler;
-  private final Map<Long, ApplicationEntry> applications = new TreeMap<>();
+  private final NavigableMap<Long, ApplicationEntry> applications = new TreeMap<>();
   private final HeapBudget heapBudget;
+  private final CatalogRepairTable repairTable;
   private long nextRunId = 1;
   private long version;
   private long storedBytes;
@@ -37,6 +46,12 @@ public final class Catalog {
     this.context = context;
     this.deletionHandler = deletionHandler;
     this.heapBudget = new HeapBudget(context.settings.metadataBytes());
+    this.repairTable = new CatalogRepairTable(context.lock, this);
+  }
+
+  /** Needs no lock. */
+  public RepairTable getRepairTable() {
+    return repairTable;
   }
 
   public long getStoredBytes() {
@@ -107,6 +122,7 @@ public final class Catalog {
     group.version = ++version;
     if (singleCopy) {
       group.singleCopyVersion = version;
+      repairTable.markGroup(group, RepairTable.Cause.LAST_COPY_APPEND);
     }
   }
 
@@ -132,13 +148,6 @@ public final class Catalog {
   public void removeRuns(List<Run> runs) {
     runs.forEach(this::deleteRun);
     runs.stream().map(run -> run.getGroup().shuffle).distinct().forEach(this::removeDeletedRuns);
-  }
-
-  public void clearSingleCopy(StoredGroup snapshot) {
-    Group group = findGroup(snapshot);
-    if (group != null && group.singleCopyVersion <= snapshot.version()) {
-      group.singleCopyVersion = 0;
-    }
   }
 
   public void expireWatermarks() {
@@ -175,47 +184,41 @@ public final class Catalog {
         .toList();
   }
 
-  public boolean hasHeapToListGroups() {
-    return heapBudget.hasRoomForGroupList(
-        applications.values().stream().mapToLong(ApplicationEntry::countGroups).sum());
+  /** Call it without the store lock. */
+  public void scanGroups(Consumer<List<StoredGroup>> pageConsumer) {
+    scanGroups(Group::takeSnapshot, pageConsumer);
   }
 
-  public List<StoredGroup> listGroups() {
-    return collectGroups(streamShuffles());
+  /** Runs {@code visitor} under the store lock, and {@code pageConsumer} without it. */
+  <T> void scanGroups(Function<Group, T> visitor, Consumer<List<T>> pageConsumer) {
+    Optional<ShuffleKey> cursor = Optional.empty();
+    do {
+      Optional<ShuffleKey> previous = cursor;
+      List<T> page = new ArrayList<>();
+      cursor = context.lock.call(() -> visitPage(previous, group -> page.add(visitor.apply(group))));
+      pageConsumer.accept(page);
+    } while (cursor.isPresent());
   }
 
-  /** Returns the groups of the applications that have fewest, as many as fit in a full heap. */
-  public List<StoredGroup> listGroupsOfSmallApplications() {
-    List<ApplicationEntry> selected = new ArrayList<>();
-    long remainingCount = heapBudget.getSmallListGroupCount();
-    for (ApplicationEntry application :
-        applications.values().stream()
-            .map(application -> Map.entry(application.countGroups(), application))
-            .sorted(Map.Entry.comparingByKey())
-            .map(Map.Entry::getValue)
-            .toList()) {
-      remainingCount -= application.countGroups();
-      if (remainingCount < 0) {
-        break;
+  /** Visits whole shuffles after {@code previous}, and returns the last one if others may follow. */
+  private Optional<ShuffleKey> visitPage(Optional<ShuffleKey> previous, Consumer<Group> visitor) {
+    long firstApplicationId = previous.map(ShuffleKey::applicationId).orElse(Long.MIN_VALUE);
+    int visitedCount = 0;
+    for (Map.Entry<Long, ApplicationEntry> entry :
+        applications.tailMap(firstApplicationId, true).entrySet()) {
+      NavigableMap<Integer, Shuffle> shuffles = entry.getValue().shuffles;
+      if (previous.isPresent() && entry.getKey() == firstApplicationId) {
+        shuffles = shuffles.tailMap(previous.get().shuffleId(), false);
       }
-      selected.add(application);
+      for (Shuffle shuffle : shuffles.values()) {
+        shuffle.groups.values().forEach(visitor);
+        visitedCount += 1 + shuffle.groups.size();
+        if (visitedCount >= SCAN_PAGE_SIZE) {
+          return Optional.of(shuffle.key);
+        }
+      }
     }
-    return collectGroups(
-        selected.stream().flatMap(application -> application.shuffles.values().stream()));
-  }
-
-  private static List<StoredGroup> collectGroups(Stream<Shuffle> shuffles) {
-    return shuffles
-        .flatMap(shuffle -> shuffle.groups.values().stream())
-        .map(
-            group ->
-                new StoredGroup(
-                    group.shuffle.key.applicationId(),
-                    group.placement,
-                    group.storedBytes,
-                    group.singleCopyVersion != 0,
-                    group.version))
-        .toList();
+    return Optional.empty();
   }
 
   private Stream<Shuffle> streamShuffles() {
@@ -223,9 +226,9 @@ public final class Catalog {
         .flatMap(application -> application.shuffles.values().stream());
   }
 
-  private @Nullable Group findGroup(StoredGroup snapshot) {
-    Shuffle shuffle = findShuffle(snapshot.getShuffle());
-    return shuffle == null ? null : shuffle.groups.get(snapshot.placement());
+  public @Nullable Group findGroup(GroupKey key) {
+    Shuffle shuffle = findShuffle(key.getShuffle());
+    return shuffle == null ? null : shuffle.groups.get(key.placement());
   }
 
   private void deleteRuns(Shuffle shuffle, long belowAttemptId) {
@@ -258,6 +261,7 @@ public final class Catalog {
 
   private void addStoredBytes(Group group, long byteCount) {
     group.storedBytes += byteCount;
+    repairTable.addBytes(group, byteCount);
     group.shuffle.storedBytes += byteCount;
     storedBytes += byteCount;
   }

@@ -1,5 +1,7 @@
 package io.faro.storage.catalog;
 
+import io.faro.storage.catalog.CatalogRepairTable.Demand;
+import io.faro.storage.StoredGroup;
 import io.faro.core.placement.GroupPlacement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +28,18 @@ public final class Group {
   /** Sync appends have their own runs, so that they do not wait for earlier dirty data. */
   public @Nullable Run lastSyncRun;
 
+  /** The state in the {@link CatalogRepairTable}, in fields because each object costs heap. */
+  Demand nextPass = Demand.NONE;
+
+  Demand runningPass = Demand.NONE;
+  boolean queued;
+
+  /** Whether a block may have no other copy. Only a pass that lists every block rules that out. */
+  boolean mayHaveLastCopy;
+
+  /** Whether the loss of any server may have that effect, until the same pass. */
+  boolean mayHaveUntrackedCopy;
+
   public Group(Shuffle shuffle, GroupPlacement placement) {
     this.shuffle = shuffle;
     this.placement = placement;
@@ -39,6 +53,11 @@ public final class Group {
   /** Returns the runs whose id is at least {@code runId}, by ascending id. */
   public List<Run> getRunsFrom(long runId) {
     return getRuns().subList(findIndex(runId), runs.size());
+  }
+
+  StoredGroup takeSnapshot() {
+    return new StoredGroup(
+        shuffle.key.applicationId(), placement, storedBytes, singleCopyVersion != 0, version);
   }
 
   @Nullable Run findRun(long runId) {

@@ -11,7 +11,7 @@ public final class HeapBudget {
   /** With its entries in the cache, or in the lists of a recovery. */
   public static final int RUN_BYTES = 512;
 
-  /** With its entries in the repair queue. */
+  /** With its entries in the repair table. */
   public static final int GROUP_BYTES = 768;
 
   /** With its entries in inventories and checkpoints. */
@@ -22,12 +22,6 @@ public final class HeapBudget {
 
   /** An application below this part of the budget is not the reason for a refusal. */
   private static final int LARGE_SHARE_DIVISOR = 8;
-
-  /**
-   * The capacity is under half of the heap, and objects take under half of their charge. So the
-   * heap is nearly full at this multiple of the capacity.
-   */
-  private static final int FULL_HEAP_MULTIPLE = 4;
 
   private final long capacityBytes;
   private long usedBytes;
@@ -40,20 +34,6 @@ public final class HeapBudget {
   void charge(ApplicationEntry application, long byteCount) {
     application.heapBytes += byteCount;
     usedBytes += byteCount;
-  }
-
-  /**
-   * Returns whether a copy of the list of all groups fits, with an entry of the repair queue for
-   * each. That fails only after a recovery far above the budget.
-   */
-  boolean hasRoomForGroupList(long groupCount) {
-    return groupCount <= getSmallListGroupCount()
-        || (usedBytes + groupCount * GROUP_BYTES) / FULL_HEAP_MULTIPLE <= capacityBytes;
-  }
-
-  /** Returns the number of groups whose list fits even in a nearly full heap. */
-  long getSmallListGroupCount() {
-    return capacityBytes / LARGE_SHARE_DIVISOR / GROUP_BYTES;
   }
 
   /** Throws unless an application that holds {@code heldBytes} may take {@code addedBytes}. */

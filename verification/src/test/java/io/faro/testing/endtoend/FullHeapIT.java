@@ -1,5 +1,6 @@
 package io.faro.testing.endtoend;
 
+import io.faro.testing.harness.NodeMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.Test;
 
 /** Versions before 0.2.1 had no heap budget, so their data directories can exceed it. */
 class FullHeapIT extends EndToEndTestBase {
-  /** They fit in the heap of 96 MiB, but not together with their entries in the repair queue. */
+  /** They fit in the heap of 96 MiB, but not together with an object for each. */
   private static final int GROUP_COUNT = 160_000;
 
   private static final int GROUPS_PER_SHUFFLE = 1_000;
@@ -55,6 +56,9 @@ class FullHeapIT extends EndToEndTestBase {
         releaseServers();
 
         waitForRepairStatus(/* finished= */ false);
+        await()
+            .atMost(Duration.ofMinutes(2))
+            .until(() -> NodeMetrics.fetchValue(cluster.getLocalCluster(), server, "faro_server_checked_groups_total") >= GROUP_COUNT);
         assertCorrect(spec, job.readPartitions());
       }
 
@@ -108,7 +112,7 @@ class FullHeapIT extends EndToEndTestBase {
               0,
               0,
               List.of(serverId),
-              Durability.DISK);
+              Durability.REPLICATED);
       slices.add(new PayloadSlice(placement, BLOCK_BYTES));
     }
     assertThat(store.tryReserve(blocks.limit())).isTrue();

@@ -1,5 +1,6 @@
 package io.faro.testing.faults;
 
+import io.faro.testing.harness.NodeMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -79,14 +80,6 @@ class FullDisksIT {
 
   private static String fetchCoordinatorMetrics(LocalCluster cluster)
       throws IOException, InterruptedException {
-    String token = Files.readString(cluster.getDirectory().getMonitorCredentialFile()).strip();
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create(
-                    "http://" + cluster.getCoordinators().get(0).getHttpAddress() + "/metrics"))
-            .version(HttpClient.Version.HTTP_1_1)
-            .header("Authorization", "Bearer " + token)
-            .build();
-    return HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body();
+    return NodeMetrics.fetchText(cluster, cluster.getCoordinators().get(0));
   }
 }

@@ -149,22 +149,6 @@ class EarlierClientTest extends SimulationTestBase {
     assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isPositive();
   }
 
-  @Test
-  void blockWithoutATopologyHashIsRepairedIfItsOtherCopyWasOnARemovedServer() {
-    registerShuffle(Durability.REPLICATED);
-    SimulatedServer survivor = cluster.getServers().get(1);
-    endMembershipOfIsolatedServer(false);
-    PushRequest.Builder request = newPush(false);
-    request.setSlices(0, request.getSlices(0).toBuilder().clearTopologyHash());
-    pushBlock(server, request, 0, PAYLOAD_BYTES);
-    pushBlock(survivor, request, 0, PAYLOAD_BYTES);
-
-    server.destroy();
-    runSeconds(30);
-
-    assertThat(locateAtMembers(false)).filteredOn(EarlierClientTest::hasBlock).hasSize(2);
-  }
-
   /** The server does not learn of it, and keeps taking writes. */
   private void endMembershipOfIsolatedServer(boolean replaced) {
     var unused = cluster.cutOff(server, "coordinator", "server");

@@ -180,7 +180,6 @@ class HiddenLastCopyTest extends SimulationTestBase {
   }
 
   @Test
-  @ExpectedToFail("the byte that holds back the decommission also counts in the lock's exit check")
   void serverWhoseDecommissionWaitsForABadSectorCanBeLocked() {
     failReadsOfLastCopy();
     cluster.call(
@@ -191,6 +190,27 @@ class HiddenLastCopyTest extends SimulationTestBase {
     cluster.acquireLock(survivor);
 
     assertThat(cluster.getStatus(survivor).getPhase()).isEqualTo(ServerPhase.SERVER_PHASE_DRAINING);
+  }
+
+  @Test
+  void decommissionFinishesWhenADiskThatPassesItsProbesIsGivenUp() {
+    failReadsOfLastCopy();
+    DecommissionServerRequest request =
+        DecommissionServerRequest.newBuilder().setServer(survivor.getName()).build();
+    cluster.call(AdminMethods.DECOMMISSION_SERVER, request);
+    cluster.scheduler.runFor(Duration.ofSeconds(60));
+    cluster.pollUntilClear(
+        () ->
+            cluster.getStatus(survivor).getLoad().getDisksList().stream()
+                    .allMatch(disk -> disk.getState().equals("healthy"))
+                ? ""
+                : "a disk is failed");
+
+    discardDisk();
+
+    cluster.pollUntilClear(
+        () -> cluster.getStatus(survivor).getDecommissioned() ? "" : "it still copies");
+    assertThat(cluster.getStatus(survivor).getUnderReplicatedBytes()).isZero();
   }
 
   @Test

@@ -1,0 +1,113 @@
+package io.faro.server.repair;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import io.faro.core.ShuffleKey;
+import io.faro.core.Durability;
+import io.faro.core.placement.ClusterMap;
+import io.faro.storage.BlockStore;
+import io.faro.storage.RepairTable;
+import io.faro.storage.RepairTable.Cause;
+import io.faro.storage.StoredGroup;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Marks the groups that a change of the cluster or the disks affects. On the repair loop. */
+final class GroupSelector {
+  private final BlockStore store;
+  private final RepairTable table;
+  private @Nullable ClusterMap accountedMap;
+  private boolean leaving;
+  private boolean hasUnlistedBlocks;
+
+  /** As of the last update, because a disk that goes missing takes its groups with it. */
+  private boolean mayHaveListedLastCopy;
+
+  private boolean mayHaveUnlistedLastCopy;
+
+  /** {@code accountedMap} is one under which every group had its copies; null if unknown. */
+  GroupSelector(BlockStore store, @Nullable ClusterMap accountedMap) {
+    this.store = store;
+    this.table = store.getRepairTable();
+    this.accountedMap = accountedMap;
+  }
+
+  /** {@code nowLeaving} is whether this server's copies are about to disappear. */
+  void update(ClusterMap map, int serverId, boolean nowLeaving) {
+    updateUnlistedBlocks();
+    if (nowLeaving && !leaving) {
+      markAllGroups(Cause.MISPLACEMENT);
+    }
+    leaving = nowLeaving;
+    if (accountedMap == null) {
+      markGroups(group -> hasOtherCopy(group) ? Cause.LOSS : null);
+      mayHaveUnlistedLastCopy |= hasUnlistedBlocks;
+    } else if (accountedMap.getVersion() != map.getVersion()) {
+      applyChange(new MapChange(accountedMap, map), map, serverId);
+    }
+    accountedMap = map;
+    mayHaveListedLastCopy = table.getTotals().mayHaveLastCopy();
+  }
+
+  void markAllGroups(Cause cause) {
+    markGroups(group -> cause);
+  }
+
+  /** Makes the next update treat every group as after a loss. */
+  void forgetAccountedMap() {
+    accountedMap = null;
+  }
+
+  /** Returns whether a missing disk, whose groups are unknown, may have a last copy. */
+  boolean mayHaveUnlistedLastCopy() {
+    return mayHaveUnlistedLastCopy;
+  }
+
+  private void updateUnlistedBlocks() {
+    if (hasUnlistedBlocks != store.mayHaveUnlistedBlocks()) {
+      hasUnlistedBlocks = !hasUnlistedBlocks;
+      mayHaveUnlistedLastCopy = hasUnlistedBlocks && mayHaveListedLastCopy;
+      if (!hasUnlistedBlocks) {
+        // No listing was complete meanwhile, and giving up a missing disk raises no repair epoch.
+        forgetAccountedMap();
+      }
+    }
+  }
+
+  private void applyChange(MapChange change, ClusterMap map, int serverId) {
+    if (change.isEmpty()) {
+      return;
+    }
+    markGroups(group -> hasOtherCopy(group) ? change.findCause(group, serverId) : null);
+    boolean lossElsewhere = change.hasLossElsewhere(serverId);
+    mayHaveUnlistedLastCopy |= hasUnlistedBlocks && lossElsewhere;
+    if (lossElsewhere || RepairPolicy.hasDeadPeer(map, serverId)) {
+      table.recordLossElsewhere();
+    }
+  }
+
+  /** The copy that a leaving server has made of a group with disk durability can be lost too. */
+  private boolean hasOtherCopy(StoredGroup group) {
+    return leaving || group.placement().durability() == Durability.REPLICATED;
+  }
+
+  private void markGroups(Function<StoredGroup, @Nullable Cause> findCause) {
+    store.scanGroups(page -> markPage(page, findCause));
+  }
+
+  private void markPage(List<StoredGroup> page, Function<StoredGroup, @Nullable Cause> findCause) {
+    Set<ShuffleKey> shufflesWithLoss = new LinkedHashSet<>();
+    for (StoredGroup group : page) {
+      Cause cause = findCause.apply(group);
+      if (cause != null) {
+        table.markGroup(group.getKey(), cause);
+      }
+      if (cause == Cause.LOSS || cause == Cause.OWN_LOSS) {
+        shufflesWithLoss.add(group.getShuffle());
+      }
+    }
+    // The remaining copy is safe from a second crash as soon as it is on disk.
+    shufflesWithLoss.forEach(store::flush);
+  }
+}
