@@ -376,6 +376,7 @@ public final class LocalBlockStore implements BlockStore {
                 reservedBytes,
                 getAvailableBytes(),
                 catalog.getStoredBytes(),
+                catalog.getGroupCount(),
                 disks.getBytesPerSecond(),
                 context.appendedBlockCount.sum(),
                 context.flushedBytes.sum(),

@@ -24,6 +24,7 @@ public record StorageStatistics(
     long reservedBytes,
     long availableBytes,
     long storedBytes,
+    long groupCount,
     long diskBytesPerSecond,
     long appendedBlockCount,
     long flushedBytes,

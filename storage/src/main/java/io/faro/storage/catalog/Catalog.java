@@ -1,5 +1,6 @@
 package io.faro.storage.catalog;
 
+import java.util.Iterator;
 import java.util.function.Function;
 import java.util.Optional;
 import java.util.NavigableMap;
@@ -40,6 +41,7 @@ public final class Catalog {
   private long nextRunId = 1;
   private long version;
   private long storedBytes;
+  private long groupCount;
 
   /** {@code deletionHandler} takes each deleted run out of the flush queues and the buffer. */
   public Catalog(StoreContext context, Consumer<Run> deletionHandler) {
@@ -56,6 +58,10 @@ public final class Catalog {
 
   public long getStoredBytes() {
     return storedBytes;
+  }
+
+  public long getGroupCount() {
+    return groupCount;
   }
 
   public long getDirtyBytes(long applicationId) {
@@ -91,6 +97,7 @@ public final class Catalog {
         placement,
         key -> {
           heapBudget.charge(shuffle.application, HeapBudget.GROUP_BYTES);
+          groupCount++;
           return new Group(shuffle, placement);
         });
   }
@@ -241,11 +248,15 @@ public final class Catalog {
   }
 
   private void removeDeletedRuns(Shuffle shuffle) {
-    int groupCount = shuffle.groups.size();
-    shuffle.groups.values().forEach(Group::removeDeletedRuns);
-    shuffle.groups.values().removeIf(group -> group.getRuns().isEmpty());
-    heapBudget.charge(
-        shuffle.application, (long) HeapBudget.GROUP_BYTES * (shuffle.groups.size() - groupCount));
+    for (Iterator<Group> groups = shuffle.groups.values().iterator(); groups.hasNext(); ) {
+      Group group = groups.next();
+      group.removeDeletedRuns();
+      if (group.getRuns().isEmpty()) {
+        groups.remove();
+        groupCount--;
+        heapBudget.charge(shuffle.application, -HeapBudget.GROUP_BYTES);
+      }
+    }
   }
 
   private void deleteRun(Run run) {

@@ -1,5 +1,6 @@
 package io.faro.testing.bench.fanout;
 
+import io.faro.testing.bench.fanout.ServerHostMain.CrashedServer;
 import io.faro.cli.supervisor.JavaCommand;
 import io.faro.client.ClientOptions;
 import io.faro.server.metrics.Counter;
@@ -68,9 +69,9 @@ final class FanOutFleet implements AutoCloseable {
     return hosts.get(0).getProcess();
   }
 
-  /** Crashes the fullest server of one JVM, and returns its stored bytes. */
-  long crashServer() {
-    return hosts.get(1).call(new Request(Operation.CRASH_FULLEST_SERVER, null, null), Long.class);
+  /** Crashes the fullest server of one JVM. */
+  CrashedServer crashServer() {
+    return hosts.get(1).call(new Request(Operation.CRASH_FULLEST_SERVER, null, null), CrashedServer.class);
   }
 
   long sumCounter(Counter counter) {

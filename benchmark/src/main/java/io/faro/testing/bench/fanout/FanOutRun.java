@@ -1,5 +1,6 @@
 package io.faro.testing.bench.fanout;
 
+import io.faro.testing.bench.fanout.ServerHostMain.CrashedServer;
 import io.faro.server.metrics.Counter;
 import io.faro.testing.bench.fanout.ClientMain.Workload;
 import io.faro.testing.bench.fanout.ProcessResources.CpuSample;
@@ -43,8 +44,9 @@ final class FanOutRun implements AutoCloseable {
   /**
    * @param repairSeconds from the crash until no byte is under-replicated
    * @param repairedBytesRatio the bytes that repair copied, over those of the crashed server
+   * @param checkRatio the groups that repair checked, over those of the crashed server
    */
-  record CrashResult(double repairSeconds, double repairedBytesRatio, double maxDelaySeconds) {}
+  record CrashResult(double repairSeconds, double repairedBytesRatio, double checkRatio, double maxDelaySeconds) {}
 
   private final FanOutFleet fleet;
   private final Workload workload;
@@ -131,15 +133,18 @@ final class FanOutRun implements AutoCloseable {
     awaitJobs("Retained", startJobs(period, true));
     CompletableFuture<List<JobRecord>> load = startJobs(period, false);
     Thread.sleep(period.toMillis() / 3);
-    long lostBytes = fleet.crashServer();
+    long startCheckCount = fleet.sumCounter(Counter.CHECKED_GROUPS);
+    CrashedServer crashed = fleet.crashServer();
     long crashNanos = System.nanoTime();
     long startRepairedBytes = fleet.sumCounter(Counter.REPAIRED_BYTES);
     Polling.waitUntil(
         "the repair of the crashed server's blocks", REPAIR_TIMEOUT, this::isRepaired);
     double repairSeconds = (System.nanoTime() - crashNanos) / 1e9;
     double repairedBytes = fleet.sumCounter(Counter.REPAIRED_BYTES) - startRepairedBytes;
+    double checkCount = fleet.sumCounter(Counter.CHECKED_GROUPS) - startCheckCount;
+    LOG.info("{}; {} groups were checked", crashed, checkCount);
     return new CrashResult(
-        repairSeconds, repairedBytes / lostBytes, computeMaxDelaySeconds(awaitJobs("Crash", load)));
+        repairSeconds, repairedBytes / crashed.storedBytes(), checkCount / crashed.groupCount(), computeMaxDelaySeconds(awaitJobs("Crash", load)));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.faro.testing.bench.fanout;
 
+import io.faro.storage.StorageStatistics;
 import static java.util.Objects.requireNonNull;
 
 import io.faro.core.Address;
@@ -21,7 +22,7 @@ public final class ServerHostMain {
   enum Operation {
     /** Answers with the number of servers, when all are members. */
     START,
-    /** Answers with the stored bytes of the server that crashed. */
+    /** Answers with a {@link CrashedServer}. */
     CRASH_FULLEST_SERVER,
     /** Answers with the sum of {@link Request#counter} over the running servers. */
     SUM_COUNTER
@@ -32,6 +33,8 @@ public final class ServerHostMain {
 
   record Request(Operation operation, @Nullable Servers servers, @Nullable Counter counter) {}
 
+  record CrashedServer(long storedBytes, long groupCount) {}
+
   private @Nullable SharedJvmServers servers;
 
   private ServerHostMain() {}
@@ -40,12 +43,14 @@ public final class ServerHostMain {
     ChildJvm.serveRequests(Request.class, new ServerHostMain()::handleRequest);
   }
 
-  private Long handleRequest(Request request)
+  private Object handleRequest(Request request)
       throws IOException, InterruptedException, TimeoutException {
     return switch (request.operation()) {
       case START -> startServers(requireNonNull(request.servers()));
-      case CRASH_FULLEST_SERVER ->
-          requireNonNull(servers).crashFullestServer().storage().storedBytes();
+      case CRASH_FULLEST_SERVER -> {
+  StorageStatistics storage = requireNonNull(servers).crashFullestServer().storage();
+  yield new CrashedServer(storage.storedBytes(), storage.groupCount());
+}
       case SUM_COUNTER ->
           requireNonNull(servers)
               .sumStatistic(status -> status.counters().get(requireNonNull(request.counter())));
