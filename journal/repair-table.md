@@ -34,5 +34,5 @@ The first draft kept a timer for each failed pass. 160,000 groups without a targ
 | `RepairQueueTest` | The class is gone. `RepairTableTest` and `RepairPolicyTest` have its cases. |
 | Two cases of `FullHeapRepairTest` | They required that large applications wait. The former expected failure now requires their repair. |
 | `FullHeapIT` | Its groups are now `replicated`, and each must get a pass in the full heap. |
-| `SyncedGroupsTest`, two cases of `RepairTest`, one of `EarlierClientTest` | They covered nodes and clients before 0.2.1. |
+| `SyncedGroupsTest`, two cases of `RepairTest`, two of `EarlierClientTest` | They covered nodes and clients before 0.2.1. |
 | `CreditTest.reportsAFillingBufferBeforeItIsFull` | The flag was for 0.1.0. The test checks the grant at the same threshold. |

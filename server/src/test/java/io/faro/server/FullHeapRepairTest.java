@@ -3,17 +3,12 @@ package io.faro.server;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
-import static org.awaitility.Awaitility.await;
 
 import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.transport.auth.Principal;
-import io.faro.transport.proto.HeartbeatResponse;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server starts with far more metadata than its heap budget, as 0.2.0 could leave it. */
 class FullHeapRepairTest extends ClusterFixture {

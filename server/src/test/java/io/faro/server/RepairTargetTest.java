@@ -1,8 +1,5 @@
 package io.faro.server;
 
-import io.faro.transport.proto.ServerPhase;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.faro.server.TestCluster.APPLICATION_ID;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.assertFailsWith;
@@ -17,10 +14,13 @@ import io.faro.transport.auth.Role;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.VerifyRequest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which peers a repair uses, and which of their answers it relies on. */
 class RepairTargetTest extends ClusterFixture {

@@ -1,12 +1,12 @@
 package io.faro.server;
 
-import io.faro.core.placement.ClusterMap;
 import static io.faro.server.TestCluster.DISK_GROUP;
 import static io.faro.server.TestCluster.REPLICATED_GROUP;
 import static io.faro.server.TestCluster.assertFailsWith;
 import static io.faro.server.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PushRequest;
@@ -190,7 +190,10 @@ class RepairTest extends ClusterFixture {
   private PushResponse pushCopy(int serverId, ClusterMap map) {
     TestClient client = cluster.connect(serverId);
     PushRequest.Builder request = client.newPush(REPLICATED_GROUP);
-    request.getSlicesBuilder(0).setTopologyHash(map.getTopologyHash()).setFailureHash(map.getFailureHash());
+    request
+        .getSlicesBuilder(0)
+        .setTopologyHash(map.getTopologyHash())
+        .setFailureHash(map.getFailureHash());
     return client.push(request, client.newBlock(1));
   }
 

@@ -1,6 +1,5 @@
 package io.faro.storage;
 
-import java.util.function.Consumer;
 import io.faro.core.FeatureLevel;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.BlockIndex;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * The blocks of one server, in its buffer and on its disks.

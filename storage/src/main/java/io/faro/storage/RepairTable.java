@@ -52,7 +52,9 @@ public interface RepairTable {
   /** Makes {@code group} pending until a pass that starts later finishes. It may be deleted. */
   void markGroup(GroupKey group, Cause cause);
 
-  /** Records a loss on another server, which may have had the copies that are on unknown servers. */
+  /**
+   * Records a loss on another server, which may have had the copies that are on unknown servers.
+   */
   void recordLossElsewhere();
 
   /** Makes the groups of {@link Totals#hiddenBytes} pending again. */

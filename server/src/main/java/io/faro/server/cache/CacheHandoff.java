@@ -1,6 +1,5 @@
 package io.faro.server.cache;
 
-import java.util.LinkedHashSet;
 import io.faro.core.Address;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
@@ -16,6 +15,7 @@ import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

@@ -233,9 +233,7 @@ public final class PushService {
     if (!ApplicationTable.isFromApplication(call)) {
       response.setDiskBytesPerSecond(store.getStatistics().diskBytesPerSecond());
     }
-    response
-        .setGrantBytes(grantBytes)
-        .setCongested(admissibleBytes <= 2L * pushBytes);
+    response.setGrantBytes(grantBytes).setCongested(admissibleBytes <= 2L * pushBytes);
   }
 
   private synchronized void startPush() {

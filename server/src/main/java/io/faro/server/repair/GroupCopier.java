@@ -28,11 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupCopier {
   /** What the passes of one server share. */
   record Context(
-      BlockStore store,
-      PeerClient peers,
-      CopyThrottle throttle,
-      EventLoop loop,
-      int batchBytes) {}
+      BlockStore store, PeerClient peers, CopyThrottle throttle, EventLoop loop, int batchBytes) {}
 
   private final Context context;
   private final StoredGroup group;
@@ -198,11 +194,11 @@ final class GroupCopier {
             tracker.getIncompleteAttempts(),
             goal.sync(),
             page -> {
-                BlockIndex neededCopies = tracker.filterIncomplete(page);
-                pages.add(neededCopies);
-                if (neededCopies.size() > 0) {
-                  recordHolder(peer);
-                }
+              BlockIndex neededCopies = tracker.filterIncomplete(page);
+              pages.add(neededCopies);
+              if (neededCopies.size() > 0) {
+                recordHolder(peer);
+              }
             })
         .thenApplyAsync(
             ignored -> pages.stream().filter(page -> page.size() > 0).toList(), context.loop);

@@ -55,9 +55,11 @@ final class GroupRepair {
             context.loop())
         .exceptionallyComposeAsync(
             failure ->
-                flushFailed ? copyGroup(RepairPolicy.computeSavedGoal(order, self)) : addInterimCopy(widestGoal)
-                    .exceptionally(interimFailure -> false)
-                    .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
+                flushFailed
+                    ? copyGroup(RepairPolicy.computeSavedGoal(order, self))
+                    : addInterimCopy(widestGoal)
+                        .exceptionally(interimFailure -> false)
+                        .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
             context.loop());
   }
 

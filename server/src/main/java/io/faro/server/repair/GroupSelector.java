@@ -1,15 +1,15 @@
 package io.faro.server.repair;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-import io.faro.core.ShuffleKey;
 import io.faro.core.Durability;
+import io.faro.core.ShuffleKey;
 import io.faro.core.placement.ClusterMap;
 import io.faro.storage.BlockStore;
 import io.faro.storage.RepairTable;
 import io.faro.storage.RepairTable.Cause;
 import io.faro.storage.StoredGroup;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -1,16 +1,16 @@
 package io.faro.server.repair;
 
-import org.jspecify.annotations.Nullable;
-import io.faro.storage.RepairTable.Cause;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Separation;
+import io.faro.storage.RepairTable.Cause;
 import io.faro.storage.StoredGroup;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The difference between two cluster maps, and what it means for the copies of a group. */
 final class MapChange {

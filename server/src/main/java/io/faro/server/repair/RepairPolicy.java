@@ -1,8 +1,8 @@
 package io.faro.server.repair;
 
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import java.util.List;
 import java.util.function.BiPredicate;

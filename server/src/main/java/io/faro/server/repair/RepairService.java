@@ -1,37 +1,27 @@
 package io.faro.server.repair;
 
-import io.faro.server.metrics.Counters;
-import io.faro.server.metrics.Counter;
 import io.faro.core.Address;
 import io.faro.core.Durability;
-import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
-import io.faro.core.placement.FormerMember;
-import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
+import io.faro.server.metrics.Counter;
+import io.faro.server.metrics.Counters;
+import io.faro.storage.BlockStore;
 import io.faro.storage.GroupKey;
+import io.faro.storage.PayloadSlice;
 import io.faro.storage.RepairTable;
 import io.faro.storage.RepairTable.Cause;
 import io.faro.storage.RepairTable.Pass;
-import io.faro.storage.BlockStore;
-import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageStatistics;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,9 +65,10 @@ public final class RepairService implements AutoCloseable {
       long backlogBytes,
       long hiddenBytes,
       boolean leaving,
- boolean evacuating) {
+      boolean evacuating) {
     public Progress addRecentBytes(long byteCount) {
-      return new Progress(clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving, evacuating);
+      return new Progress(
+          clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving, evacuating);
     }
 
     /** Returns an upper bound of the bytes that lack a copy. */
@@ -88,7 +79,10 @@ public final class RepairService implements AutoCloseable {
 
   /** What the marks in the table account for. */
   private record Scope(
-      ClusterMap clusterMap, boolean leaving, boolean evacuating, boolean mayHaveUnlistedLastCopy) {}
+      ClusterMap clusterMap,
+      boolean leaving,
+      boolean evacuating,
+      boolean mayHaveUnlistedLastCopy) {}
 
   private final BlockStore store;
   private final RepairTable table;
@@ -135,18 +129,18 @@ public final class RepairService implements AutoCloseable {
     this.selector = new GroupSelector(store, accountedMap);
     this.counters = counters;
     this.onSettled = onSettled;
-    this.scope = new Scope(accountedMap == null ? ClusterMap.EMPTY : accountedMap, false, false, false);
+    this.scope =
+        new Scope(accountedMap == null ? ClusterMap.EMPTY : accountedMap, false, false, false);
     this.announcedProgress = getProgress();
     CopyThrottle throttle =
         new CopyThrottle(
-            platform, loop, () -> computeRate(settings.maxBytesPerSecond()), byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount));
+            platform,
+            loop,
+            () -> computeRate(settings.maxBytesPerSecond()),
+            byteCount -> counters.add(Counter.REPAIRED_BYTES, byteCount));
     this.context =
         new GroupCopier.Context(
-            store,
-            new PeerClient(client, loop),
-            throttle,
-            loop,
-            settings.batchBytes());
+            store, new PeerClient(client, loop), throttle, loop, settings.batchBytes());
   }
 
   public void updateClusterMap(ClusterMap map, int ownServerId) {

@@ -1,13 +1,9 @@
 package io.faro.storage.catalog;
 
-import java.util.Iterator;
-import java.util.function.Function;
-import java.util.Optional;
-import java.util.NavigableMap;
-import io.faro.storage.RepairTable;
-import io.faro.storage.GroupKey;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.storage.GroupKey;
+import io.faro.storage.RepairTable;
 import io.faro.storage.StoredGroup;
 import io.faro.storage.StoredShuffle;
 import io.faro.storage.context.StoreContext;
@@ -15,10 +11,14 @@ import io.faro.storage.format.Checkpoint.Watermark;
 import io.faro.storage.format.RunSummary;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -202,12 +202,15 @@ public final class Catalog {
     do {
       Optional<ShuffleKey> previous = cursor;
       List<T> page = new ArrayList<>();
-      cursor = context.lock.call(() -> visitPage(previous, group -> page.add(visitor.apply(group))));
+      cursor =
+          context.lock.call(() -> visitPage(previous, group -> page.add(visitor.apply(group))));
       pageConsumer.accept(page);
     } while (cursor.isPresent());
   }
 
-  /** Visits whole shuffles after {@code previous}, and returns the last one if others may follow. */
+  /**
+   * Visits whole shuffles after {@code previous}, and returns the last one if others may follow.
+   */
   private Optional<ShuffleKey> visitPage(Optional<ShuffleKey> previous, Consumer<Group> visitor) {
     long firstApplicationId = previous.map(ShuffleKey::applicationId).orElse(Long.MIN_VALUE);
     int visitedCount = 0;

@@ -1,8 +1,8 @@
 package io.faro.storage.catalog;
 
-import io.faro.storage.catalog.CatalogRepairTable.Demand;
-import io.faro.storage.StoredGroup;
 import io.faro.core.placement.GroupPlacement;
+import io.faro.storage.StoredGroup;
+import io.faro.storage.catalog.CatalogRepairTable.Demand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

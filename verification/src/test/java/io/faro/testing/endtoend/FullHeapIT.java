@@ -1,6 +1,5 @@
 package io.faro.testing.endtoend;
 
-import io.faro.testing.harness.NodeMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -15,6 +14,7 @@ import io.faro.storage.LocalBlockStore;
 import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageSettings;
 import io.faro.storage.file.LocalFileAccess;
+import io.faro.testing.harness.NodeMetrics;
 import io.faro.testing.load.FaroEngine;
 import io.faro.testing.load.JobSpec;
 import io.faro.testing.load.ShuffleJob;
@@ -58,7 +58,11 @@ class FullHeapIT extends EndToEndTestBase {
         waitForRepairStatus(/* finished= */ false);
         await()
             .atMost(Duration.ofMinutes(2))
-            .until(() -> NodeMetrics.fetchValue(cluster.getLocalCluster(), server, "faro_server_checked_groups_total") >= GROUP_COUNT);
+            .until(
+                () ->
+                    NodeMetrics.fetchValue(
+                            cluster.getLocalCluster(), server, "faro_server_checked_groups_total")
+                        >= GROUP_COUNT);
         assertCorrect(spec, job.readPartitions());
       }
 

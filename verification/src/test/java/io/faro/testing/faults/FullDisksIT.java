@@ -1,6 +1,5 @@
 package io.faro.testing.faults;
 
-import io.faro.testing.harness.NodeMetrics;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -11,17 +10,13 @@ import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.output.StatusText;
 import io.faro.testing.harness.NodeMains;
+import io.faro.testing.harness.NodeMetrics;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterApplicationResponse;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;

@@ -98,32 +98,6 @@ class EarlierClientTest extends SimulationTestBase {
     assertThat(isLossProven()).isFalse();
   }
 
-  @Test
-  @ExpectedToFail("no surviving node knows of the process; see journal/bug-earlier-clients.md")
-  void diskImageFromBeforeAnUnregisteredProcessStartsARepair() {
-    registerShuffle(Durability.REPLICATED);
-    cluster.stopServer(server);
-    Runnable restore = server.getDisks().takeSnapshot();
-    Runnable reconnect = cluster.cutOff(server, "coordinator");
-    runSeconds(10);
-    pushBlock(server, false);
-    pushBlock(cluster.getServers().get(1), false);
-    runSeconds(3);
-
-    server.suspendRestarts();
-    server.runAfterNextExit(restore);
-    cluster.stopServer(server);
-    reconnect.run();
-    runSeconds(2);
-    server.resumeRestarts();
-    cluster.waitUntilHealthy();
-    runSeconds(30);
-
-    assertThat(locateAtMembers(false))
-        .filteredOn(EarlierClientTest::hasBlock)
-        .hasSizeGreaterThan(1);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void statusCountsAFailedDiskWhoseOtherCopyWasOnAFormerMember(boolean replaced) {

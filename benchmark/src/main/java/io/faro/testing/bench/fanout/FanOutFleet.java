@@ -1,9 +1,9 @@
 package io.faro.testing.bench.fanout;
 
-import io.faro.testing.bench.fanout.ServerHostMain.CrashedServer;
 import io.faro.cli.supervisor.JavaCommand;
 import io.faro.client.ClientOptions;
 import io.faro.server.metrics.Counter;
+import io.faro.testing.bench.fanout.ServerHostMain.CrashedServer;
 import io.faro.testing.bench.fanout.ServerHostMain.Operation;
 import io.faro.testing.bench.fanout.ServerHostMain.Request;
 import io.faro.testing.bench.fanout.ServerHostMain.Servers;
@@ -71,7 +71,9 @@ final class FanOutFleet implements AutoCloseable {
 
   /** Crashes the fullest server of one JVM. */
   CrashedServer crashServer() {
-    return hosts.get(1).call(new Request(Operation.CRASH_FULLEST_SERVER, null, null), CrashedServer.class);
+    return hosts
+        .get(1)
+        .call(new Request(Operation.CRASH_FULLEST_SERVER, null, null), CrashedServer.class);
   }
 
   long sumCounter(Counter counter) {

@@ -1,9 +1,9 @@
 package io.faro.testing.bench.fanout;
 
-import io.faro.testing.bench.fanout.ServerHostMain.CrashedServer;
 import io.faro.server.metrics.Counter;
 import io.faro.testing.bench.fanout.ClientMain.Workload;
 import io.faro.testing.bench.fanout.ProcessResources.CpuSample;
+import io.faro.testing.bench.fanout.ServerHostMain.CrashedServer;
 import io.faro.testing.harness.Polling;
 import io.faro.testing.load.JobRecord;
 import io.faro.testing.scenario.Report;
@@ -46,7 +46,8 @@ final class FanOutRun implements AutoCloseable {
    * @param repairedBytesRatio the bytes that repair copied, over those of the crashed server
    * @param checkRatio the groups that repair checked, over those of the crashed server
    */
-  record CrashResult(double repairSeconds, double repairedBytesRatio, double checkRatio, double maxDelaySeconds) {}
+  record CrashResult(
+      double repairSeconds, double repairedBytesRatio, double checkRatio, double maxDelaySeconds) {}
 
   private final FanOutFleet fleet;
   private final Workload workload;
@@ -144,7 +145,10 @@ final class FanOutRun implements AutoCloseable {
     double checkCount = fleet.sumCounter(Counter.CHECKED_GROUPS) - startCheckCount;
     LOG.info("{}; {} groups were checked", crashed, checkCount);
     return new CrashResult(
-        repairSeconds, repairedBytes / crashed.storedBytes(), checkCount / crashed.groupCount(), computeMaxDelaySeconds(awaitJobs("Crash", load)));
+        repairSeconds,
+        repairedBytes / crashed.storedBytes(),
+        checkCount / crashed.groupCount(),
+        computeMaxDelaySeconds(awaitJobs("Crash", load)));
   }
 
   @Override

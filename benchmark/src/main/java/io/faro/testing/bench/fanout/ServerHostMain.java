@@ -1,10 +1,10 @@
 package io.faro.testing.bench.fanout;
 
-import io.faro.storage.StorageStatistics;
 import static java.util.Objects.requireNonNull;
 
 import io.faro.core.Address;
 import io.faro.server.metrics.Counter;
+import io.faro.storage.StorageStatistics;
 import io.faro.storage.file.LocalFileAccess;
 import io.faro.testing.bench.SharedJvmServers;
 import io.faro.testing.harness.ThrottledFileAccess;
@@ -48,9 +48,9 @@ public final class ServerHostMain {
     return switch (request.operation()) {
       case START -> startServers(requireNonNull(request.servers()));
       case CRASH_FULLEST_SERVER -> {
-  StorageStatistics storage = requireNonNull(servers).crashFullestServer().storage();
-  yield new CrashedServer(storage.storedBytes(), storage.groupCount());
-}
+        StorageStatistics storage = requireNonNull(servers).crashFullestServer().storage();
+        yield new CrashedServer(storage.storedBytes(), storage.groupCount());
+      }
       case SUM_COUNTER ->
           requireNonNull(servers)
               .sumStatistic(status -> status.counters().get(requireNonNull(request.counter())));
