@@ -1,7 +1,7 @@
 package io.faro.testing.bench;
 
 import io.faro.core.Address;
-import io.faro.core.runtime.SystemPlatform;
+import io.faro.core.runtime.Platform;
 import io.faro.server.ServerSettings;
 import io.faro.server.ShuffleServer;
 import io.faro.server.metrics.ServerStatus;
@@ -30,7 +30,7 @@ public final class SharedJvmServers implements AutoCloseable {
   /** A server allocates its buffer as it fills. */
   private static final long BUFFER_BYTES = 256 << 20;
 
-  private final SystemPlatform platform = new SystemPlatform();
+  private final Platform platform = new SharedThreadPlatform();
   private final NettyNetwork network =
       new NettyNetwork(IO_THREAD_COUNT, Tls.forClient(Optional.empty()));
   private final List<ShuffleServer> servers = new ArrayList<>();
