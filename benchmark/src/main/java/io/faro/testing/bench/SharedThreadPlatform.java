@@ -11,8 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 
 /**
- * A platform whose blocking executors borrow their threads from one pool. With threads of their own,
- * 1,000 servers need 30,000, which is about Linux's default limit.
+ * A platform whose blocking executors borrow their threads from one pool. With threads of their
+ * own, 1,000 servers need 30,000, which is about Linux's default limit.
  */
 final class SharedThreadPlatform implements Platform {
   private final SystemPlatform delegate = new SystemPlatform();
