@@ -10,11 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which attempt of each map of one shuffle is committed, for engines without their own
- * tracker. It lives in the driver. Thread-safe.
+ * tracker. The first commit of a map {@link ShuffleSeal seals} its digest. It lives in the driver.
+ * Thread-safe.
  */
 public final class CommitRegistry {
   private final int partitionCount;
   private final @Nullable CommittedAttempt[] attemptsByMap;
+  private final ShuffleSeal seal;
   private final Map<Long, Integer> mapIndexesByAttemptId = new HashMap<>();
 
   public CommitRegistry(int mapCount, int partitionCount) {
@@ -25,9 +27,14 @@ public final class CommitRegistry {
     }
     this.partitionCount = partitionCount;
     this.attemptsByMap = new CommittedAttempt[mapCount];
+    this.seal = new ShuffleSeal(mapCount);
   }
 
-  /** Records {@code commit} unless the map has one. Returns whether it is the map's attempt. */
+  /**
+   * Records {@code commit} unless the map has one. Returns whether it is the map's attempt.
+   *
+   * @throws ContentChangedException if it would replace a revoked attempt with another digest
+   */
   public synchronized boolean commit(int mapIndex, MapCommit commit) {
     CommittedAttempt existing = attemptsByMap[Objects.checkIndex(mapIndex, attemptsByMap.length)];
     if (commit.bytesPerPartition().length != partitionCount) {
@@ -38,7 +45,7 @@ public final class CommitRegistry {
     if (existing != null) {
       return existing.attemptId() == commit.attemptId();
     }
-    Integer earlierMapIndex = mapIndexesByAttemptId.putIfAbsent(commit.attemptId(), mapIndex);
+    Integer earlierMapIndex = mapIndexesByAttemptId.get(commit.attemptId());
     if (earlierMapIndex != null && earlierMapIndex != mapIndex) {
       throw new IllegalArgumentException(
           "attempt id " + commit.attemptId() + " was already committed for map " + earlierMapIndex);
@@ -47,6 +54,8 @@ public final class CommitRegistry {
       // A late repetition of a revoked commit.
       return false;
     }
+    seal.sealMap(mapIndex, commit.digest());
+    mapIndexesByAttemptId.put(commit.attemptId(), mapIndex);
     BitSet nonemptyPartitions = new BitSet();
     for (int partition = partitionCount - 1; partition >= 0; partition--) {
       if (commit.bytesPerPartition()[partition] > 0) {

@@ -42,6 +42,25 @@ class CommitRegistryTest {
   }
 
   @Test
+  void replacesARevokedAttemptOnlyByOneWithItsDigest() {
+    registry.commit(0, newCommit(1, 5, 0, 0).withDigest(7));
+    assertThat(registry.commit(0, newCommit(2, 5, 0, 0).withDigest(8))).isFalse();
+    registry.revoke(1);
+
+    for (int count = 0; count < 2; count++) {
+      assertThatThrownBy(() -> registry.commit(0, newCommit(3, 5, 0, 0).withDigest(8)))
+          .isInstanceOf(ContentChangedException.class)
+          .hasMessageContaining("map 0");
+    }
+    assertThatThrownBy(() -> registry.takeSnapshot().newReadRequest(0, 3, 0, 1))
+        .hasMessage("map 0 has no committed attempt");
+    assertThat(registry.commit(0, newCommit(4, 6, 0, 0).withDigest(7))).isTrue();
+    assertThat(registry.commit(1, newCommit(5, 0, 5, 0).withDigest(8))).isTrue();
+    assertThat(listStreams(registry.takeSnapshot().newReadRequest(0, 3)))
+        .containsExactly("0/4", "1/5");
+  }
+
+  @Test
   void rejectsAnUncommittedMapAndAReusedAttemptId() {
     registry.commit(0, newCommit(1, 5, 0, 0));
 

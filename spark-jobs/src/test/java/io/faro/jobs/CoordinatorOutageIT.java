@@ -138,6 +138,7 @@ class CoordinatorOutageIT {
     assertAllIds(ids);
     assertThatThrownBy(() -> randomIds.forEachRemaining(id -> {}))
         .hasMessageContaining("is nondeterministic");
-    assertAllIds(random.collect());
+    assertThatThrownBy(random::collect).hasMessageContaining("is nondeterministic");
+    assertAllIds(partitionRandomly(createIntegers(context, ID_COUNT, 2)).collect());
   }
 }

@@ -17,11 +17,12 @@ import java.util.stream.Stream;
 import org.apache.spark.HashPartitioner;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.api.java.JavaFutureAction;
-import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.util.CollectionAccumulator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.Tuple2;
 
 /** Executors lose the files of a shuffle that has fallen back, and only readers notice it. */
@@ -42,10 +43,10 @@ class FallbackLossIT {
     readAfterLosingAllFiles(ATTEMPT_COUNT, 1, true);
   }
 
-  @Test
-  @ExpectedToFail("without the digest, only one input runs again before the extra attempt")
-  void survivesMoreLostExecutorsInTwoInputsWithoutTheDigest() throws Exception {
-    readAfterLosingAllFiles(ATTEMPT_COUNT + 1, 2, false);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesMoreLostExecutorsInTwoInputs(boolean digestEnabled) throws Exception {
+    readAfterLosingAllFiles(ATTEMPT_COUNT + 1, 2, digestEnabled);
   }
 
   private void readAfterLosingAllFiles(int executorCount, int inputCount, boolean digestEnabled)
@@ -82,23 +83,27 @@ class FallbackLossIT {
   /** Runs one map on each executor, and deletes the shuffle files of all executors. */
   private static JavaRDD<Integer> createLostShuffle(
       JavaSparkContext context, int executorCount, Gate gate) throws Exception {
-    JavaPairRDD<Integer, String> directories =
+    CollectionAccumulator<String> directories = context.sc().collectionAccumulator();
+    JavaRDD<Integer> ids =
         createIntegers(context, executorCount, executorCount)
             .mapToPair(
                 id -> {
                   gate.pass();
                   File directory = SparkEnv.get().blockManager().diskBlockManager().localDirs()[0];
-                  return new Tuple2<>(id, directory.toString());
+                  directories.add(directory.toString());
+                  return new Tuple2<>(id, id);
                 })
-            .partitionBy(new HashPartitioner(1));
-    JavaFutureAction<List<String>> firstRun = directories.values().collectAsync();
+            .partitionBy(new HashPartitioner(1))
+            .keys();
+    JavaFutureAction<Long> firstRun = ids.countAsync();
     gate.awaitArrivals(executorCount, firstRun);
     gate.open();
-    assertThat(firstRun.get()).doesNotHaveDuplicates();
-    for (String directory : firstRun.get()) {
+    assertThat(firstRun.get()).isEqualTo(executorCount);
+    assertThat(directories.value()).hasSize(executorCount).doesNotHaveDuplicates();
+    for (String directory : directories.value()) {
       deleteShuffleFiles(Path.of(directory));
     }
-    return directories.keys();
+    return ids;
   }
 
   private static void deleteShuffleFiles(Path directory) throws IOException {

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import scala.Tuple2;
 
 /** One loss must cost one stage attempt. */
@@ -74,15 +73,21 @@ class LossSearchIT {
 
   /** Each search waits 10 s for the servers, so serial ones end at least that far apart. */
   @Test
-  @ExpectedToFail("one thread of the driver runs all searches")
-  void searchesTheLossesOfTwoJobsConcurrently() throws Exception {
+  void searchesTheLossesOfMoreJobsThanThreadsTogether() throws Exception {
+    int jobCount = 12;
     Gate gate = this.gate;
     CompletableFuture<?> application =
         spark.submitApplication(
-            Map.of("spark.faro.read.timeout", "2s", "spark.stage.maxConsecutiveAttempts", "1"),
+            Map.of(
+                "spark.master",
+                "local[" + jobCount + ",3]",
+                "spark.faro.read.timeout",
+                "2s",
+                "spark.stage.maxConsecutiveAttempts",
+                "1"),
             (session, context) -> {
               List<JavaPairRDD<Integer, String>> inputs = new ArrayList<>();
-              for (int index = 0; index < 2; index++) {
+              for (int index = 0; index < jobCount; index++) {
                 // Each map writes to one partition, so a reader reports only one of them.
                 inputs.add(shuffle(createIntegers(context, 4, 4), 4));
                 inputs.get(index).count();
@@ -134,9 +139,9 @@ class LossSearchIT {
     job.join();
   }
 
-  /** Without the digest, the second shuffle's recomputation would go unnoticed. */
+  /** A recomputation of the second shuffle would fail, or go unnoticed without the digest. */
   @ParameterizedTest
-  @CsvSource({"true, 3", "false, 3", "false, 8"})
+  @CsvSource({"true, 3", "true, 8", "false, 3", "false, 8"})
   void keepsIntactMapsWhileAttemptsFindCorruptOnes(boolean digestEnabled, int corruptMapCount)
       throws Exception {
     Gate gate = this.gate;

@@ -43,65 +43,6 @@ class PySparkIT {
     runScript(listPythons()[0], environment, 0, "check_class_of_a_task");
   }
 
-  @ParameterizedTest
-  @MethodSource("listPythons")
-  void failsSortOfAnRddThatWasEmptyBeforeALoss(String python, SparkEnvironment environment)
-      throws Exception {
-    runScript(python, environment, 0, "check_sort_of_empty_rdd");
-  }
-
-  @ParameterizedTest
-  @MethodSource("listPythons")
-  void failsDataFrameWhoseSchemaWasInferredFromLostRecords(
-      String python, SparkEnvironment environment) throws Exception {
-    runScript(python, environment, 0, "check_inferred_schema");
-  }
-
-  @ParameterizedTest
-  @MethodSource("listPythons")
-  void failsTakeSampleThatCountedLostRecords(String python, SparkEnvironment environment)
-      throws Exception {
-    runScript(python, environment, 0, "check_take_sample");
-  }
-
-  @ParameterizedTest
-  @MethodSource("listPythons")
-  void failsTakeOfTwoContentsUnderAnotherCallSite(String python, SparkEnvironment environment)
-      throws Exception {
-    runScript(python, environment, 0, "check_take_under_another_call_site");
-  }
-
-  @ParameterizedTest
-  @MethodSource("listPythons")
-  void failsTakeOfTwoContentsAfterALookup(String python, SparkEnvironment environment)
-      throws Exception {
-    runScript(python, environment, 0, "check_take_after_lookup");
-  }
-
-  @Test
-  void failsTakeThatOverlapsAnotherOnNewContent(SparkEnvironment environment) throws Exception {
-    runScript(listPythons()[0], environment, 0, "check_concurrent_take");
-  }
-
-  @Test
-  @ExpectedToFail("the jobs equal those of a finished take, a loss, and a new take")
-  void failsTakeWhoseJobsSurroundAnother(SparkEnvironment environment) throws Exception {
-    runScript(listPythons()[0], environment, 0, "check_take_between_the_jobs_of_a_take");
-  }
-
-  @Test
-  @ExpectedToFail("without a call site, its jobs equal a plain count and a plain collect")
-  void failsTakeSampleWhileAnotherThreadRunsAnAction(SparkEnvironment environment)
-      throws Exception {
-    runScript(listPythons()[0], environment, 0, "check_take_sample_without_call_site");
-  }
-
-  @ParameterizedTest
-  @MethodSource("listPythons")
-  void failsTransposeOfLostRows(String python, SparkEnvironment environment) throws Exception {
-    runScript(python, environment, 0, "check_transpose");
-  }
-
   private static void runScript(
       String python, SparkEnvironment environment, int gateCount, String... checkNames)
       throws Exception {

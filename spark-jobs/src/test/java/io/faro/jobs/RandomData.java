@@ -5,6 +5,7 @@ import static org.apache.spark.sql.functions.col;
 import static org.apache.spark.sql.functions.expr;
 import static org.apache.spark.sql.functions.udf;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -12,9 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
 import org.apache.spark.HashPartitioner;
-import org.apache.spark.SparkException;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
@@ -22,14 +21,12 @@ import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import scala.Tuple2;
 
 /** Inputs whose shuffled form changes with each attempt. Every right answer has each id once. */
 final class RandomData {
   static final int ID_COUNT = 10_000;
-
-  /** Faro's error, or that of Spark's own row checksums. */
-  static final String NONDETERMINISM_ERROR = "(?s).*(nondeterministic|indeterminate).*";
 
   private RandomData() {}
 
@@ -103,14 +100,8 @@ final class RandomData {
         .isZero();
   }
 
-  /** The first run may fail as nondeterministic. */
-  static void assertAllIdsAfterRerun(Callable<List<Integer>> job) throws Exception {
-    try {
-      assertAllIds(job.call());
-    } catch (SparkException e) {
-      assertThat(e).hasMessageMatching(NONDETERMINISM_ERROR);
-      assertAllIds(job.call());
-    }
+  static void assertFailsAsNondeterministic(ThrowingCallable job) {
+    assertThatThrownBy(job).hasStackTraceContaining("is nondeterministic");
   }
 
   static void assertAllIds(List<Integer> ids) {

@@ -1,21 +1,19 @@
 package io.faro.jobs;
 
-import static io.faro.jobs.Datasets.assertComplete;
 import static io.faro.jobs.Datasets.createIntegers;
 import static io.faro.jobs.Datasets.shuffle;
 import static io.faro.jobs.RandomData.ID_COUNT;
-import static io.faro.jobs.RandomData.NONDETERMINISM_ERROR;
 import static io.faro.jobs.RandomData.assertAllIds;
+import static io.faro.jobs.RandomData.assertFailsAsNondeterministic;
 import static io.faro.jobs.RandomData.createRandomRows;
 import static io.faro.jobs.RandomData.partitionRandomly;
 import static io.faro.jobs.RandomData.waitAfterReading;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.spark.HashPartitioner;
-import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -36,7 +34,7 @@ class RecomputationIT {
   }
 
   @Test
-  void failsOnlyTheJobThatDeliveredOtherRows() throws Exception {
+  void failsJobWhoseRecomputedMapsHaveOtherRows() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(
         2,
@@ -44,71 +42,50 @@ class RecomputationIT {
           // Round-robin partitioning gives every attempt the same row counts.
           JavaRDD<Integer> ids =
               createRandomRows(session).repartition(4).javaRDD().map(row -> row.getInt(0));
-          assertThatThrownBy(waitAfterReading(ids, gate)::collect)
-              .hasMessageMatching(NONDETERMINISM_ERROR);
-          assertAllIds(ids.collect());
+          assertFailsAsNondeterministic(waitAfterReading(ids, gate)::collect);
+          assertFailsAsNondeterministic(ids::collect);
         });
   }
 
   @Test
-  void failsOnlyTheJobThatDeliveredOtherObjects() throws Exception {
+  void failsJobWhoseRecomputedMapsHaveOtherObjects() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(
         2,
         (session, context) -> {
-          // The failed job leaves cached partitions from both contents.
+          // The failed job leaves two cached partitions.
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2)).cache();
-          assertThatThrownBy(waitAfterReading(ids, gate)::collect)
-              .hasMessageContaining("is nondeterministic");
-          assertAllIds(ids.collect());
+          assertFailsAsNondeterministic(waitAfterReading(ids, gate)::collect);
+          assertFailsAsNondeterministic(ids::collect);
         });
   }
 
   @Test
-  void recomputesMapStageThatReadOtherObjects() throws Exception {
+  void failsMapStageWhoseInputHasOtherObjects() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(
         2,
         (session, context) -> {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2)).cache();
           // The first two maps of the second shuffle cache their input, and commit after the loss.
-          assertComplete(shuffle(waitAfterReading(ids, gate), 3), ID_COUNT);
+          assertFailsAsNondeterministic(shuffle(waitAfterReading(ids, gate), 3)::collect);
         });
   }
 
   @Test
-  void recomputesEveryBranchThatReadOtherObjects() throws Exception {
+  void recomputesSeededRandomColumnsInOneStageAttempt() throws Exception {
     Gate gate = this.gate;
     eraseServersDuring(
         1,
         (session, context) -> {
-          JavaPairRDD<Integer, Double> random =
-              createIntegers(context, 100, 1)
-                  .mapToPair(id -> new Tuple2<>(id, Math.random()))
-                  .partitionBy(new HashPartitioner(1));
-          // The first branch is saved after the loss, and the second causes a recomputation.
-          JavaPairRDD<Integer, Double> first =
-              JavaPairRDD.fromJavaRDD(waitAfterReading(random.map(pair -> pair), gate))
-                  .partitionBy(new HashPartitioner(2));
-          assertThat(first.count()).isEqualTo(100);
-          assertThat(first.join(random.partitionBy(new HashPartitioner(2))).values().collect())
-              .hasSize(100)
-              .allMatch(pair -> pair._1().equals(pair._2()));
-        });
-  }
-
-  @Test
-  void acceptsOtherRowsBetweenJobs() throws Exception {
-    Gate gate = this.gate;
-    eraseServersDuring(
-        1,
-        (session, context) -> {
-          Dataset<Row> rows = createRandomRows(session);
-          rows = rows.repartition(4, rows.col("key"));
-          for (int run = 0; run < 4; run++) {
-            assertAllIds(rows.collectAsList().stream().map(row -> row.getInt(0)).toList());
-            gate.pass();
-          }
+          Dataset<Row> rows =
+              session.range(0, ID_COUNT, 1, 2).selectExpr("id", "rand() AS salt", "uuid()");
+          rows = rows.repartition(4, rows.col("salt"));
+          List<Row> expected = rows.collectAsList();
+          gate.pass();
+          TaskLog log = TaskLog.attach(context);
+          assertThat(rows.collectAsList()).hasSize(ID_COUNT).isEqualTo(expected);
+          assertThat(log.countFailedStageAttempts()).isOne();
         });
   }
 

@@ -99,7 +99,7 @@ class ServerFailureIT {
   }
 
   @Test
-  void rerunsReducersOfNondeterministicPartitioning() throws Exception {
+  void failsQueryWhoseReducersReadNondeterministicPartitioning() throws Exception {
     Gate gate = new Gate(environment.createDirectory());
     CompletableFuture<?> job =
         spark.submitApplication(
@@ -122,8 +122,8 @@ class ServerFailureIT {
                           },
                       Encoders.LONG())
                   .createTempView("ids");
-              Row counts = session.sql("SELECT count(*), count(DISTINCT value) FROM ids").first();
-              assertThat(List.of(counts.getLong(0), counts.getLong(1))).containsOnly(80_000L);
+              RandomData.assertFailsAsNondeterministic(
+                  session.sql("SELECT count(*), count(DISTINCT value) FROM ids")::first);
             });
     environment.eraseServersAtGate(gate, 4, job);
     job.join();

@@ -19,7 +19,9 @@ final class TaskLog extends SparkListener {
     this.context = context;
   }
 
-  static TaskLog attach(JavaSparkContext context) {
+  static TaskLog attach(JavaSparkContext context) throws TimeoutException {
+    // A new listener would also get the queued events of earlier jobs.
+    context.sc().listenerBus().waitUntilEmpty();
     TaskLog log = new TaskLog(context.sc());
     context.sc().addSparkListener(log);
     return log;

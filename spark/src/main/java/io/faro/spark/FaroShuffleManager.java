@@ -15,7 +15,6 @@ import io.faro.spark.shuffle.TaskShuffle;
 import io.faro.spark.write.FallbackWriter;
 import io.faro.spark.write.FaroShuffleWriter;
 import java.io.IOException;
-import java.util.Optional;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
@@ -63,10 +62,6 @@ public final class FaroShuffleManager extends SortShuffleManager {
     return started;
   }
 
-  Optional<FaroDriver> findDriver() {
-    return Optional.ofNullable(driver);
-  }
-
   @Override
   @SuppressWarnings("unchecked") // The plugin never inspects keys, values or combiners.
   public <K, V, C> ShuffleHandle registerShuffle(
@@ -89,7 +84,8 @@ public final class FaroShuffleManager extends SortShuffleManager {
       ShuffleWriter<K, V> writer = super.getWriter(builtInHandle, mapId, context, metrics);
       return faroHandle.getDigestMode() == DigestMode.NONE
           ? writer
-          : new FallbackWriter<>(writer, faroHandle, serializers.getSerializer(faroHandle), mapId);
+          : new FallbackWriter<>(
+              writer, faroHandle, serializers.getSerializer(faroHandle), mapId, context);
     }
     return new FaroShuffleWriter<>(createTaskShuffle(faroHandle, context), mapId, metrics);
   }

@@ -9,7 +9,7 @@ import scala.PartialFunction;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
 
-/** Handles the reports of every {@link DriverClient} on one dedicated thread. */
+/** Handles the reports of every {@link DriverClient} on one thread, which waits for no search. */
 final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
   static final String NAME = "FaroDriverEndpoint";
 
@@ -52,8 +52,7 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
       @Override
       public BoxedUnit apply(Object message) {
         if (message instanceof LossReport loss) {
-          recovery.unregisterLostMaps(loss);
-          call.reply(true);
+          recovery.unregisterLostMaps(loss).thenRun(() -> call.reply(true));
         } else {
           call.reply(handleProblem((ProblemReport) message));
         }

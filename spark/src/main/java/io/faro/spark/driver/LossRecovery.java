@@ -1,22 +1,17 @@
 package io.faro.spark.driver;
 
-import io.faro.client.Blocking;
 import io.faro.client.FaroClient;
-import io.faro.client.ReadRequest;
-import io.faro.client.ShuffleHandle;
 import io.faro.spark.compat.SparkVersions;
-import io.faro.spark.shuffle.MapLocations;
-import io.faro.spark.shuffle.PartitionLayout;
 import io.faro.spark.shuffle.Placement;
-import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.DeterministicLevel;
@@ -31,25 +26,25 @@ import org.slf4j.LoggerFactory;
  * <p>Spark aborts a stage after four failed attempts. So the first report starts a search of all
  * the stage's shuffles, which also finds the losses that no reader has reached yet. It reads no
  * blocks, and so misses corrupt ones. A stage that has used all its attempts therefore gets {@link
- * ExtraAttempts one more}, with recomputed inputs.
+ * ExtraAttempts more}, and all maps of the shuffle with the loss run again.
  *
- * <p>Confined to the thread of the {@link DriverEndpoint}.
+ * <p>A shuffle has at most one search, which all its reports share. Thread-safe.
  */
 final class LossRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(LossRecovery.class);
 
-  private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(60);
-
-  /** How long all requests of a search together wait for servers that are down. */
-  private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(10);
-
-  /** The timeout of the requests after that. They still get the answers of available servers. */
-  private static final Duration MIN_SERVER_TIMEOUT = Duration.ofMillis(100);
-
-  private static final int STREAMS_PER_REQUEST = 1 << 17;
-
+  /** It bounds the memory of their requests. */
   private static final int MAX_CONCURRENT_SEARCHES = 8;
 
+  private static final int IDLE_THREAD_TIMEOUT_SECONDS = 10;
+
+  /** A search, the attempts that tasks have reported meanwhile, and the end of both. */
+  private record Recovery(Set<Long> reportedAttemptIds, CompletableFuture<Void> completion) {}
+
+  private final Executor executor =
+      ThreadUtils.newDaemonCachedThreadPool(
+          "faro-loss-search", MAX_CONCURRENT_SEARCHES, IDLE_THREAD_TIMEOUT_SECONDS);
+  private final Map<Integer, Recovery> recoveriesByShuffleId = new HashMap<>();
   private final FaroClient client;
   private final ShuffleRegistry shuffles;
   private final boolean digestEnabled;
@@ -66,71 +61,101 @@ final class LossRecovery {
     this.extraAttempts = extraAttempts;
   }
 
-  /** Searches nothing if none of the reported attempts is still registered. */
-  void unregisterLostMaps(DriverEndpoint.LossReport report) {
-    Set<Long> reportedAttemptIds = report.attemptIds();
+  /**
+   * Starts no search if none of the reported attempts is still registered. The result completes
+   * normally, when no shuffle of the reporting stage has a search.
+   */
+  synchronized CompletableFuture<Void> unregisterLostMaps(DriverEndpoint.LossReport report) {
     DriverShuffle reported = shuffles.findShuffle(report.shuffleId()).orElse(null);
     if (reported == null) {
-      return;
+      return CompletableFuture.completedFuture(null);
     }
-    if (countMaps(reported.getOutputs().copyStatuses(), reportedAttemptIds) == 0) {
+    boolean isNewLoss = countMaps(reported.getOutputs().copyStatuses(), report.attemptIds()) > 0;
+    if (!isNewLoss) {
       // A late task may have replaced them.
       reported.getOutputs().invalidateExecutorCaches();
-      return;
+    } else if (extraAttempts.recordLoss(
+        report.stageId(), report.stageAttempt(), report.shuffleId())) {
+      LOG.warn(
+          "Stage {} has used all its attempts, so all maps of shuffle {} run again for one more",
+          report.stageId(),
+          reported.getId());
+      reported.getOutputs().unregisterAll();
     }
-    List<DriverShuffle> candidates =
-        Stream.concat(Stream.of(report.shuffleId()), report.stageShuffleIds().stream())
-            .distinct()
-            .flatMap(id -> shuffles.findShuffle(id).stream())
-            // Early releases of Spark 3.5 roll back only the shuffle that a fetch failure names.
-            .filter(
-                shuffle ->
-                    digestEnabled
-                        || shuffle.equals(reported)
-                        || !isIndeterminate(shuffle.getDependency()))
-            .toList();
-    if (extraAttempts.recordLoss(report.stageId(), report.stageAttempt())) {
-      // Without the digest, nothing would notice that an intact shuffle gets other records.
-      for (DriverShuffle shuffle : digestEnabled ? candidates : List.of(reported)) {
-        LOG.warn(
-            "Stage {} has used all its attempts, so all maps of shuffle {} run again for one more",
-            report.stageId(),
-            shuffle.getId());
-        shuffle.getOutputs().unregisterAll();
+    List<CompletableFuture<Void>> completions = new ArrayList<>();
+    for (DriverShuffle shuffle : listSearchedShuffles(report, reported)) {
+      if (isNewLoss) {
+        recoveriesByShuffleId.computeIfAbsent(shuffle.getId(), id -> startRecovery(shuffle));
+      }
+      Recovery recovery = recoveriesByShuffleId.get(shuffle.getId());
+      if (recovery != null) {
+        // Attempt ids are unique in an application, so those of another shuffle match no map.
+        recovery.reportedAttemptIds().addAll(report.attemptIds());
+        completions.add(recovery.completion());
       }
     }
-    long deadlineNanos = System.nanoTime() + SEARCH_TIMEOUT.toNanos();
-    ExecutorService executor =
-        ThreadUtils.newDaemonFixedThreadPool(MAX_CONCURRENT_SEARCHES, "faro-loss-search");
-    try {
-      CompletableFuture.allOf(
-              candidates.stream()
-                  .map(
-                      shuffle ->
-                          CompletableFuture.runAsync(
-                              () -> recoverShuffle(shuffle, reportedAttemptIds, deadlineNanos),
-                              executor))
-                  .toArray(CompletableFuture<?>[]::new))
-          .join();
-    } finally {
-      executor.shutdown();
-    }
+    return CompletableFuture.allOf(completions.toArray(CompletableFuture<?>[]::new));
   }
 
-  /** Attempt ids are unique in an application, so those of another shuffle match no map. */
-  private void recoverShuffle(
-      DriverShuffle shuffle, Set<Long> reportedAttemptIds, long deadlineNanos) {
+  private List<DriverShuffle> listSearchedShuffles(
+      DriverEndpoint.LossReport report, DriverShuffle reported) {
+    return Stream.concat(Stream.of(report.shuffleId()), report.stageShuffleIds().stream())
+        .distinct()
+        .flatMap(id -> shuffles.findShuffle(id).stream())
+        // Early releases of Spark 3.5 roll back only the shuffle that a fetch failure names.
+        .filter(
+            shuffle ->
+                digestEnabled
+                    || shuffle.equals(reported)
+                    || !isIndeterminate(shuffle.getDependency()))
+        .toList();
+  }
+
+  private Recovery startRecovery(DriverShuffle shuffle) {
+    LossSearch search = new LossSearch(client, System.nanoTime());
+    Recovery recovery = new Recovery(new HashSet<>(), new CompletableFuture<>());
+    executor.execute(
+        () -> {
+          try {
+            finishRecovery(shuffle, recovery, searchShuffle(shuffle, recovery, search));
+          } catch (RuntimeException e) {
+            LOG.warn("Cannot unregister the lost maps of shuffle {}", shuffle.getId(), e);
+          } finally {
+            removeRecovery(shuffle, recovery);
+            recovery.completion().complete(null);
+          }
+        });
+    return recovery;
+  }
+
+  private Set<Long> searchShuffle(DriverShuffle shuffle, Recovery recovery, LossSearch search) {
+    Set<Long> reportedAttemptIds;
+    synchronized (this) {
+      reportedAttemptIds = Set.copyOf(recovery.reportedAttemptIds());
+    }
     Placement placement = shuffle.getPlacer().findLivePlacement().orElse(null);
     if (placement == null || placement.isBuiltIn()) {
+      return Set.of();
+    }
+    return search.findLostAttempts(
+        placement.decodeClientHandle(),
+        Arrays.stream(shuffle.getOutputs().copyStatuses())
+            .filter(status -> status != null && placement.canRead(status))
+            .filter(status -> !reportedAttemptIds.contains(status.mapId()))
+            .toList());
+  }
+
+  private synchronized void finishRecovery(
+      DriverShuffle shuffle, Recovery recovery, Set<Long> foundAttemptIds) {
+    removeRecovery(shuffle, recovery);
+    if (shuffle.getPlacer().isBuiltIn()) {
+      // The fetch failure names the executor, and Spark unregisters its outputs.
       return;
     }
+    Set<Long> lostAttemptIds = new HashSet<>(foundAttemptIds);
+    lostAttemptIds.addAll(recovery.reportedAttemptIds());
     ShuffleOutputs outputs = shuffle.getOutputs();
-    MapStatus[] statuses =
-        Arrays.stream(outputs.copyStatuses())
-            .filter(status -> status != null && placement.canRead(status))
-            .toArray(MapStatus[]::new);
-    Set<Long> lostAttemptIds = new HashSet<>(reportedAttemptIds);
-    searchLostAttempts(placement.decodeClientHandle(), statuses, lostAttemptIds, deadlineNanos);
+    MapStatus[] statuses = outputs.copyStatuses();
     long lostMapCount = countMaps(statuses, lostAttemptIds);
     if (lostMapCount == 0) {
       return;
@@ -147,6 +172,10 @@ final class LossRecovery {
     }
   }
 
+  private synchronized void removeRecovery(DriverShuffle shuffle, Recovery recovery) {
+    recoveriesByShuffleId.remove(shuffle.getId(), recovery);
+  }
+
   private static boolean mustRunMapsTogether(ShuffleDependency<?, ?, ?> dependency) {
     return dependency.rdd().isBarrier() || isIndeterminate(dependency);
   }
@@ -160,47 +189,5 @@ final class LossRecovery {
     return Arrays.stream(statuses)
         .filter(status -> status != null && attemptIds.contains(status.mapId()))
         .count();
-  }
-
-  /** Adds to {@code lostAttemptIds} until all partitions are searched or the timeout expires. */
-  private void searchLostAttempts(
-      ShuffleHandle handle, MapStatus[] statuses, Set<Long> lostAttemptIds, long deadlineNanos) {
-    int partitionCount = handle.getPartitionCount();
-    // In Spark's order, even a search that times out has sampled every group's servers.
-    PartitionLayout layout = new PartitionLayout(partitionCount);
-    long serverDeadlineNanos = System.nanoTime() + SERVER_TIMEOUT.toNanos();
-    for (int partition = 0; partition < partitionCount && System.nanoTime() - deadlineNanos < 0; ) {
-      List<MapStatus> remaining =
-          Arrays.stream(statuses)
-              .filter(status -> !lostAttemptIds.contains(status.mapId()))
-              .toList();
-      if (remaining.isEmpty()) {
-        return;
-      }
-      ReadRequest.Builder request = ReadRequest.newBuilder();
-      for (int count = 0; count < STREAMS_PER_REQUEST && partition < partitionCount; partition++) {
-        int storedPartition = layout.toStoredPartition(partition);
-        for (MapStatus status : remaining) {
-          if (status.getSizeForBlock(partition) > 0) {
-            int hint = MapLocations.getLocationHint(status.location());
-            request.addStream(status.mapId(), hint, storedPartition);
-            count++;
-          }
-        }
-      }
-      Duration timeout =
-          Duration.ofNanos(
-              Math.max(serverDeadlineNanos - System.nanoTime(), MIN_SERVER_TIMEOUT.toNanos()));
-      try {
-        CompletableFuture<long[]> search =
-            client
-                .findMissingAttempts(handle, request.build(), timeout)
-                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
-        Arrays.stream(Blocking.await(search)).forEach(lostAttemptIds::add);
-      } catch (IOException e) {
-        LOG.warn("Cannot search {} for further losses", handle, e);
-        return;
-      }
-    }
   }
 }

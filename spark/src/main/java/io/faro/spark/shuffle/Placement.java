@@ -6,27 +6,37 @@ import org.apache.spark.scheduler.MapStatus;
 
 /** Where a shuffle's map outputs are stored: in Faro, or in Spark's built-in shuffle. Immutable. */
 public final class Placement implements Serializable {
-  private static final long serialVersionUID = 1L;
+  private static final long serialVersionUID = 2L;
 
   private final int version;
+  private final String executorId;
   private final byte[] encodedClientHandle;
 
-  private Placement(int version, byte[] encodedClientHandle) {
+  private Placement(int version, String executorId, byte[] encodedClientHandle) {
+    this.executorId = executorId;
     this.version = version;
     this.encodedClientHandle = encodedClientHandle;
   }
 
   public static Placement inFaro(int version, ShuffleHandle clientHandle) {
-    return new Placement(version, clientHandle.encode());
+    return new Placement(
+        version,
+        "faro-" + clientHandle.getKey().shuffleId() + "-" + version,
+        clientHandle.encode());
   }
 
   public static Placement inBuiltInShuffle(int version) {
-    return new Placement(version, new byte[0]);
+    return new Placement(version, "", new byte[0]);
   }
 
   /** Returns a number that increases with each placement of the same shuffle. */
   public int getVersion() {
     return version;
+  }
+
+  /** Returns the synthetic executor id of the outputs in Faro, which no other placement has. */
+  public String getExecutorId() {
+    return executorId;
   }
 
   public boolean isBuiltIn() {
@@ -38,8 +48,10 @@ public final class Placement implements Serializable {
     return ShuffleHandle.decode(encodedClientHandle);
   }
 
-  /** Returns false for the output of a late task that used the other kind of placement. */
+  /** Returns false for the output of a late task that used another placement. */
   public boolean canRead(MapStatus status) {
-    return MapLocations.isInFaro(status.location()) != isBuiltIn();
+    return isBuiltIn()
+        ? !MapLocations.isInFaro(status.location())
+        : status.location().executorId().equals(executorId);
   }
 }

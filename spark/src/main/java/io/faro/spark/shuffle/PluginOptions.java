@@ -13,7 +13,7 @@ public final class PluginOptions {
           "digest",
           Values::parseBoolean,
           "true",
-          "Whether to detect a recomputed map whose records differ from those that reducers have read.");
+          "Whether a recomputed map fails if its records differ from those of its lost attempt.");
 
   public static final Option<Boolean> FALLBACK =
       new Option<>(
