@@ -115,7 +115,8 @@ public final class ServerAdministration {
         && heartbeat.getKnownMapVersion()
             >= Math.max(
                 server.getDecommissionMapVersion(), state.getCluster().getRepairMapVersion())
-        && heartbeat.getUnderReplicatedBytes() == 0;
+        && heartbeat.getUnderReplicatedBytes() == 0
+        && listMissingDisks(server).isEmpty();
   }
 
   private List<String> listMissingDisks(ServerRecord server) {
