@@ -80,8 +80,13 @@ public final class CheckMain {
   /** Throws if a node of this version could not start with {@code entries} and join its cluster. */
   static void checkConfiguration(NodeKind kind, Supplier<Map<String, String>> entries)
       throws IOException {
-    ReachabilityCheck.checkCoordinatorCall(
-        kind, checkFiles(kind, () -> Configuration.parse(entries.get(), getOptions(kind))));
+    Configuration configuration =
+        checkFiles(kind, () -> Configuration.parse(entries.get(), getOptions(kind)));
+    ReachabilityCheck.checkCoordinatorCall(kind, configuration);
+    // One refusal stops the upgrade, so the servers need not each fetch the whole status.
+    if (kind == NodeKind.COORDINATOR) {
+      UpgradePathCheck.checkCluster(configuration);
+    }
   }
 
   /** Returns the configuration of {@code parser}, unless it or a file that it names is invalid. */

@@ -29,7 +29,7 @@ import java.util.function.Supplier;
  */
 final class ReachabilityCheck {
   /** Less than the default timeout of the command that waits for the check. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(6);
+  static final Duration TIMEOUT = Duration.ofSeconds(6);
 
   private ReachabilityCheck() {}
 
@@ -38,10 +38,6 @@ final class ReachabilityCheck {
     try (AdminClient client =
         NodeClients.createClient(kind, configuration, Role.CLUSTER, TIMEOUT)) {
       client.call(AdminMethods.GET_TARGET_VERSION, TargetVersionRequest.getDefaultInstance());
-      // One refusal stops the upgrade, so the servers need not each fetch the whole status.
-      if (kind == NodeKind.COORDINATOR) {
-        UpgradePathCheck.checkVersions(client.getStatus());
-      }
     } catch (RpcException e) {
       throw new IOException(
           "it cannot reach the coordinators with this configuration, in which TLS is %s: %s"
