@@ -119,7 +119,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             () -> {
               state.setIdentity(assigned);
               if (response.getReplacesDirectories()) {
-                LOG.warn("The data directories are empty, so this server has lost its blocks");
+                LOG.warn(
+                    "The data directories are empty, so the blocks of the previous server with this name are lost");
                 state.counters.add(Counter.ERASED_STARTS, 1);
               }
               membership.recordRegistration(assigned.serverId());
@@ -171,9 +172,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
 
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
-    if (state.stopToken.markReported(request.getResumeCount(), response.getRecordsResumeCount())) {
-      state.storeEvents.requestRepair();
-    }
+    state.stopToken.markReported(request.getResumeCount());
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
     ClusterMap map =
@@ -242,7 +241,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   /** Samples the load and renews the cache handoff. Call it once a heartbeat interval. */
   void tick() {
     state.cacheHandoff.tick();
-    membership.tick(state.getClusterMap());
+    membership.tick();
     state.repair.checkDisks();
     StorageStatistics statistics = state.store.getStatistics();
     fleetSampleAge = Math.min(MAX_FLEET_SAMPLE_AGE, fleetSampleAge + 1);

@@ -6,7 +6,6 @@ import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
 import io.faro.server.cache.CacheHandoff;
 import io.faro.server.flow.HotGroupDetector;
-import io.faro.server.membership.UnlistedServers;
 import io.faro.server.metrics.Counters;
 import io.faro.server.push.Forwarder;
 import io.faro.server.push.PushService;
@@ -17,7 +16,6 @@ import io.faro.server.request.PhaseState;
 import io.faro.storage.BlockStore;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
-import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ClusterMapRequest;
 import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.DiskRequest;
@@ -48,7 +46,6 @@ final class RequestHandlers {
   private final Platform platform;
   private final BlockStore store;
   private final long incarnation;
-  private final UnlistedServers unlistedServers;
   private volatile List<String> coordinatorAddresses = List.of();
   private volatile EncodedMap encodedMap = new EncodedMap(0, ByteString.EMPTY);
   private volatile OptionalLong confirmationNanos = OptionalLong.empty();
@@ -81,14 +78,12 @@ final class RequestHandlers {
             forwarder,
             cacheHandoff::getOwnership,
             counters);
-    this.unlistedServers = new UnlistedServers(platform::getNanoTime, settings.heartbeatInterval());
     this.reads =
         new ReadService(
             platform,
             store,
             phase,
             applications,
-            unlistedServers,
             counters,
             storeEvents::getRepairEpoch,
             settings.readBufferBytes());
@@ -114,7 +109,6 @@ final class RequestHandlers {
 
   /** Sets the map that clients get when they refresh addresses without a coordinator. */
   void setClusterMap(ClusterMap map) {
-    unlistedServers.setClusterMap(map);
     encodedMap = new EncodedMap(map.getVersion(), ProtoConversions.encodeClusterMap(map));
   }
 
@@ -135,11 +129,6 @@ final class RequestHandlers {
 
   private void getClusterMap(Call<ClusterMapRequest, ClusterMapResponse> call) {
     ClusterMapRequest request = call.getRequest();
-    if (request.getAnnouncedServerId() != 0
-        && call.getSession().getPrincipal().role() == Role.CLUSTER) {
-      unlistedServers.recordAnnouncement(
-          request.getAnnouncedServerId(), request.getAnnouncedAddress());
-    }
     // A confirmation follows the map that it confirms, so it is read first.
     OptionalLong confirmation = confirmationNanos;
     EncodedMap current = encodedMap;

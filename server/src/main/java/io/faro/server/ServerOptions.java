@@ -28,7 +28,7 @@ public final class ServerOptions {
           "name",
           ServerOptions::parseLabel,
           null,
-          "Unique, stable name. A server that returns with empty disks gets its id back by name."
+          "Unique, stable name. A server with empty disks replaces the one that has its name."
               + " Default: the host name.");
 
   public static final Option<String> RACK =

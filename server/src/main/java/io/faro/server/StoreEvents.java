@@ -78,7 +78,7 @@ final class StoreEvents implements BlockStore.Listener {
   }
 
   /** The coordinator raises this server's repair epoch whenever the count rises. */
-  void requestRepair() {
+  private void requestRepair() {
     lossCount.incrementAndGet();
     loop.execute(() -> lossHandler.run());
   }

@@ -92,10 +92,13 @@ final class Connection implements AutoCloseable {
         : namesOrIds.stream().map(nameOrId -> findServer(servers, nameOrId)).distinct().toList();
   }
 
-  /** Returns the entry of {@code cluster} with the id of {@code server}. */
+  /**
+   * Returns the entry of {@code cluster} with the name of {@code server}, which may be its
+   * successor.
+   */
   static ServerStatus getCurrentStatus(ServerStatus server, ClusterStatus cluster) {
     return cluster.getServersList().stream()
-        .filter(current -> current.getServerId() == server.getServerId())
+        .filter(current -> current.getName().equals(server.getName()))
         .findFirst()
         .orElseThrow(
             () ->

@@ -307,7 +307,7 @@ public final class Applications {
     // Any application can register a shuffle with disk durability.
     if (!writer.createsCluster()
         && !runningById.isEmpty()
-        && oldestMillis < membership.getLastReconnectionMillis()) {
+        && oldestMillis < membership.failureDetector.getLastReconnectionMillis()) {
       return Optional.of("the new leader waits for the reports of delayed reads");
     }
     for (ApplicationActivity application : runningById.values()) {

@@ -10,6 +10,7 @@ import io.faro.coordinator.membership.GroupAdministration;
 import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.membership.ServerActivity;
 import io.faro.coordinator.membership.ServerChannel;
+import io.faro.coordinator.membership.ServerRegistrar;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
@@ -38,8 +39,10 @@ import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
+import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.UpgradeStatus;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -68,6 +71,7 @@ final class Leader {
   private final ClusterState state;
   private final CoordinatorGroup group;
   private final FeatureLevels featureLevels;
+  private final ServerRegistrar registrar;
   private FleetLoad fleetLoad;
   private boolean advanceScheduled;
 
@@ -86,6 +90,8 @@ final class Leader {
     state = writer.getState();
     membership = new Membership(settings, clock, writer);
     applications = new Applications(settings, platform, clock, writer, membership);
+    registrar =
+        new ServerRegistrar(writer, membership, platform.getRandom(), applications::removeServer);
     ServerVerifier verifier =
         new ServerVerifier(loop, clock, membership, prober, () -> scheduleAdvance());
     locks = new MaintenanceLocks(settings, clock, writer, membership, applications, verifier);
@@ -144,7 +150,7 @@ final class Leader {
   RegisterServerResponse registerServer(RegisterServerRequest request) {
     boolean ofThisCluster = request.getClusterId().equals(state.getCluster().getClusterId());
     featureLevels.checkServer(request, ofThisCluster ? request.getFeatureLevel() : 0);
-    return membership.registerServer(request);
+    return registrar.registerServer(request);
   }
 
   HeartbeatResponse handleHeartbeat(HeartbeatRequest request, ServerChannel channel) {
@@ -173,8 +179,8 @@ final class Leader {
             upgradeController.getUpcomingServers().flushAheadIds().contains(request.getServerId()))
         .setRecordsResumeCount(true)
         .setSendInventory(activity.isInventoryDue(clock.getMillis()))
-        .addAllSuspectServerIds(membership.listSuspectIds(request.getServerId()))
-        .addAllSilentServerIds(membership.getSilentServerIds())
+        .addAllSuspectServerIds(membership.failureDetector.listSuspectIds(request.getServerId()))
+        .addAllSilentServerIds(membership.failureDetector.getSilentServerIds())
         .setFleetDirtyFraction(fleetLoad.dirtyFraction())
         .addAllCoordinatorAddresses(group.listVoterAddresses())
         .build();
@@ -214,7 +220,12 @@ final class Leader {
         .setFeatureLevel(state.getFeatureLevel().getNumber())
         .addAllCoordinators(group.listMembers())
         .addAllServers(
-            state.getServers().stream().map(serverAdministration::describeServer).toList())
+            state.getServers().stream()
+                .map(serverAdministration::describeServer)
+                .sorted(
+                    Comparator.comparingInt(ServerStatus::getDomain)
+                        .thenComparing(ServerStatus::getName))
+                .toList())
         .addAllLocks(state.getLocks().stream().map(locks::describeLock).toList())
         .setUpgrade(upgradeController.describeUpgrade())
         .setApplicationCount(largest.getTotalCount())
@@ -227,7 +238,7 @@ final class Leader {
 
   private RenewLeaseResponse describeLease(RenewLeaseRequest request) {
     // The loads may be one tick old, but must cover every server of the map.
-    if (fleetLoad.serverLoads().size() != state.getCluster().getNextServerId()) {
+    if (fleetLoad.mapVersion() != state.getCluster().getMapVersion()) {
       fleetLoad = computeFleetLoad();
     }
     return applications
@@ -235,7 +246,8 @@ final class Leader {
         .setMemberList(
             membership.mapEncoder.encodeUpdate(
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
-        .setServerLoads(fleetLoad.serverLoads())
+        .setServerLoads(fleetLoad.serverLoads().dense())
+        .setSparseServerLoads(fleetLoad.serverLoads().sparse())
         .addAllCoordinatorAddresses(group.listVoterAddresses())
         .build();
   }

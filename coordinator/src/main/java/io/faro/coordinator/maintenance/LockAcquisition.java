@@ -256,8 +256,14 @@ final class LockAcquisition {
         : entry.setIncarnation(current.getIncarnation());
   }
 
-  /** A server is in at most one lock, so its id identifies the lock. */
-  private static String deriveLockId(List<ServerRecord> servers) {
+  /** A server is in at most one lock, so its id identifies the lock, until it is replaced. */
+  private String deriveLockId(List<ServerRecord> servers) {
+    LockRecord lock = state.findLockOfServer(Membership.getId(servers.get(0)));
+    if (lock != null
+        && lock.getExternal()
+        && lock.getServersList().stream().anyMatch(LockedServer::getReplaced)) {
+      return lock.getLockId();
+    }
     return "lock-" + Membership.getId(servers.get(0));
   }
 }

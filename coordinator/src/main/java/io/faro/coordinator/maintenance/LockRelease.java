@@ -168,7 +168,8 @@ final class LockRelease {
             : table.listDiskPaths(server, disk -> true);
     // Repair restores all other data of a host that returns with empty disks.
     boolean erased =
-        server.getReplacementMapVersion() != entry.getReplacementMapVersion()
+        (entry.getReplaced()
+                || server.getReplacementMapVersion() != entry.getReplacementMapVersion())
             && applications.hasDiskDurability();
     List<String> failedPaths = table.listDiskPaths(server, DiskReports::hasFailed);
     List<String> lostPaths =

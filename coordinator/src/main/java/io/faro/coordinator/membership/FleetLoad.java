@@ -1,27 +1,28 @@
 package io.faro.coordinator.membership;
 
-import com.google.protobuf.ByteString;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.transport.DiskReports;
+import io.faro.transport.ServerLoads;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /**
  * A summary of the last heartbeats.
  *
- * @param serverLoads the value of {@code RenewLeaseResponse.server_loads}
+ * @param serverLoads of each member of the map with {@code mapVersion}
  * @param dirtyFraction the mean over the serving servers
  * @param disksFull full disks leave fewer than two servers that can store a block
  */
-public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean disksFull) {
-  private static final int NOT_SERVING = 255;
+public record FleetLoad(
+    long mapVersion, ServerLoads serverLoads, double dirtyFraction, boolean disksFull) {
   private static final int FULL = 254;
 
   /** An active server that has not yet sent this leader a heartbeat. */
@@ -55,8 +56,7 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
       Set<Integer> avoidedIds,
       Set<Integer> nextWaveIds) {
     List<ServerRecord> servingServers = new ArrayList<>();
-    byte[] loads = new byte[state.getCluster().getNextServerId()];
-    Arrays.fill(loads, (byte) NOT_SERVING);
+    SortedMap<Integer, Integer> loadsById = new TreeMap<>();
     double dirtyFractionSum = 0;
     double occupiedFractionSum = 0;
     double maxPushRate = 1;
@@ -68,9 +68,11 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
         dirtyFractionSum += getDirtyFraction(load);
         occupiedFractionSum += getOccupiedFraction(load);
         maxPushRate = Math.max(maxPushRate, activity.getPushBytesPerSecond());
-      } else if (!activity.hasHeartbeat()
-          && server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE) {
-        loads[Membership.getId(server)] = UNKNOWN;
+      } else {
+        boolean unknown =
+            !activity.hasHeartbeat()
+                && server.getMember().getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE;
+        loadsById.put(Membership.getId(server), unknown ? UNKNOWN : ServerLoads.NOT_SERVING);
       }
     }
     double meanDirtyFraction = dirtyFractionSum / Math.max(1, servingServers.size());
@@ -94,11 +96,14 @@ public record FleetLoad(ByteString serverLoads, double dirtyFraction, boolean di
                   || getDirtyFraction(load) > meanDirtyFraction + MAX_DIRTY_EXCESS
                   || getOccupiedFraction(load) > meanOccupiedFraction + MAX_OCCUPIED_EXCESS
               : avoidedIds.contains(serverId);
-      loads[serverId] =
-          (byte) (avoided ? FULL : computeLoad(activity, minDirtyFraction, maxPushRate));
+      loadsById.put(
+          serverId, avoided ? FULL : computeLoad(activity, minDirtyFraction, maxPushRate));
     }
     return new FleetLoad(
-        ByteString.copyFrom(loads), meanDirtyFraction, areDisksFull(state, membership));
+        state.getCluster().getMapVersion(),
+        ServerLoads.encode(loadsById, state.getCluster().getNextServerId()),
+        meanDirtyFraction,
+        areDisksFull(state, membership));
   }
 
   /** A server that has yet to report its disks counts as having space. */

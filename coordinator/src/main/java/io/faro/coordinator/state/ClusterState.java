@@ -115,6 +115,11 @@ public final class ClusterState {
     return serversById.get(serverId);
   }
 
+  /** Returns whether {@code serverId} is among the ids that were last removed or replaced. */
+  public boolean isRemoved(int serverId) {
+    return cluster.getRemovedServerIdsList().contains(serverId);
+  }
+
   public Collection<ApplicationRecord> getApplications() {
     return Collections.unmodifiableCollection(applicationsById.values());
   }
@@ -145,6 +150,16 @@ public final class ClusterState {
       }
     }
     return null;
+  }
+
+  /** Returns the lock entry that names the current incarnation of {@code server}, if any. */
+  public @Nullable LockedServer findDrainTarget(ServerRecord server) {
+    int serverId = server.getMember().getServerId();
+    LockRecord lock = findLockOfServer(serverId);
+    LockedServer entry = lock == null ? null : findLockedServer(lock, serverId);
+    return entry != null && entry.getIncarnation() == server.getRegistration().getIncarnation()
+        ? entry
+        : null;
   }
 
   public static @Nullable LockedServer findLockedServer(LockRecord lock, int serverId) {

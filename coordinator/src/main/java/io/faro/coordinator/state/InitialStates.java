@@ -16,14 +16,6 @@ public final class InitialStates {
   /** No cluster issues 2^20 application ids or map versions in a second. */
   public static final long IDS_PER_SECOND = 1 << 20;
 
-  /** Server ids index arrays, so they cannot follow the clock. */
-  private static final int MIN_SERVER_ID_GAP = 1_024;
-
-  /**
-   * The gap varies by this much, so that two recoveries from one disk continue at different ids.
-   */
-  private static final int SERVER_ID_GAP_RANGE = 4_093;
-
   private InitialStates() {}
 
   /**
@@ -91,12 +83,6 @@ public final class InitialStates {
         .setNextApplicationId(nextValue)
         .addUnknownApplicationIds(
             IdRange.newBuilder().setStart(cluster.getNextApplicationId()).setEnd(nextValue))
-        .setNextServerId(cluster.getNextServerId() + computeServerIdGap(epochMillis))
         .build();
-  }
-
-  /** Returns how many server ids to skip, because lost log entries may have issued them. */
-  public static int computeServerIdGap(long epochMillis) {
-    return MIN_SERVER_ID_GAP + Math.floorMod(epochMillis, SERVER_ID_GAP_RANGE);
   }
 }

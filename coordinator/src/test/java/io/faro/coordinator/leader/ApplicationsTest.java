@@ -634,6 +634,7 @@ class ApplicationsTest {
     StateSnapshot survivor = cluster.log.getCommittedState();
     FakeServer lostServer = cluster.addServer();
     List<Long> issuedIds = new ArrayList<>(List.of(register("lost")));
+    int lostServerId = cluster.getStatus(lostServer).getServerId();
     for (int recovery = 0; recovery < 2; recovery++) {
       cluster.runSeconds(5);
       long mapVersion = cluster.getStatus().getMapVersion();
@@ -648,7 +649,7 @@ class ApplicationsTest {
 
     assertThat(issuedIds).isSorted().doesNotHaveDuplicates();
     assertThat(server.lastInventoryResponse.getEndedApplicationIdsList()).isEmpty();
-    assertThat(cluster.getStatus(lostServer).getServerId()).isEqualTo(3);
+    assertThat(cluster.getStatus(lostServer).getServerId()).isEqualTo(lostServerId);
     cluster.call(
         leader ->
             leader.applications.endApplication(

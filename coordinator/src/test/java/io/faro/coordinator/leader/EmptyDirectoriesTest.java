@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.coordinator.membership.ServerChannel;
+import io.faro.core.FeatureLevel;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.MountPoint;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A server whose data directories are empty gets its id back only if its disks are erased. */
+/** A server whose data directories are empty takes its name back only if its disks are erased. */
 class EmptyDirectoriesTest {
   private static final MountPoint MOUNTED = newMountPoint("/mnt/disk", "/mnt/disk");
   private static final MountPoint UNMOUNTED = newMountPoint("/mnt/disk", "/");
@@ -37,7 +37,7 @@ class EmptyDirectoriesTest {
 
     assertThatThrownBy(() -> registerWithoutIdentity(MOUNTED))
         .hasMessageContainingAll("/mnt/second was added", "data-dirs");
-    assertThat(registerWithoutIdentity(MOUNTED, second).getServerId()).isEqualTo(serverId);
+    assertThat(registerWithoutIdentity(MOUNTED, second).getServerId()).isNotIn(0, serverId);
   }
 
   @Test
@@ -45,7 +45,7 @@ class EmptyDirectoriesTest {
     int serverId = registerWithoutIdentity(MOUNTED).getServerId();
 
     assertThat(registerWithoutIdentity(newMountPoint("/other", "/")).getServerId())
-        .isEqualTo(serverId);
+        .isNotIn(0, serverId);
   }
 
   @Test
@@ -55,15 +55,6 @@ class EmptyDirectoriesTest {
 
     assertThat(registerWithoutIdentity(MOUNTED).getReplacesDirectories()).isTrue();
     assertThat(repeatRegistration(MOUNTED).getReplacesDirectories()).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail("a known issue; see journal/bug-covered-directory.md")
-  void refusesAnUnmountedDiskWhoseMountNoEarlierVersionRecorded() {
-    registerWithoutIdentity();
-
-    assertThatThrownBy(() -> registerWithoutIdentity(UNMOUNTED))
-        .hasMessageContaining("is not mounted");
   }
 
   private RegisterServerResponse registerWithoutIdentity(MountPoint... mountPoints) {
@@ -77,10 +68,11 @@ class EmptyDirectoriesTest {
             .setName("tested")
             .setAddress("tested:1")
             .setVersion("1")
+            .setMaxFeatureLevel(FeatureLevel.LATEST.getNumber())
             .setIncarnation(incarnation)
             .addAllMountPoints(List.of(mountPoints))
             .build();
-    return cluster.call(leader -> leader.membership.registerServer(request));
+    return cluster.call(leader -> leader.registerServer(request));
   }
 
   private void sendHeartbeat(int serverId, MountPoint... mountPoints) {

@@ -8,6 +8,7 @@ import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.core.Address;
 import io.faro.core.FeatureLevel;
+import io.faro.transport.ServerLoads;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.proto.CheckVersionRequest;
 import io.faro.transport.proto.ClusterStatus;
@@ -121,10 +122,12 @@ final class FakeCluster {
                 current.membership.resolveServer(server.name)));
   }
 
-  byte[] getServerLoads(long applicationId) {
+  /** Returns the loads in the order of {@link #servers}. */
+  List<Integer> getServerLoads(long applicationId) {
     RenewLeaseRequest renewal =
         RenewLeaseRequest.newBuilder().setApplicationId(applicationId).build();
-    return call(leader -> leader.renewLease(renewal)).getServerLoads().toByteArray();
+    ServerLoads loads = ServerLoads.of(call(leader -> leader.renewLease(renewal)));
+    return servers.stream().map(server -> loads.getLoad(server.serverId)).toList();
   }
 
   long registerApplication(RegisterApplicationRequest.Builder request) {

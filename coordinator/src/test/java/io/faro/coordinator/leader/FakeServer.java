@@ -4,7 +4,6 @@ import io.faro.coordinator.membership.ServerChannel;
 import io.faro.core.Address;
 import io.faro.core.FeatureLevel;
 import io.faro.core.placement.ClusterMap;
-import io.faro.core.placement.Member;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.DiskReport;
@@ -99,6 +98,13 @@ final class FakeServer {
     running = false;
   }
 
+  /** Empties the data directories of the stopped server. */
+  void erase() {
+    serverId = 0;
+    checkpointIncarnation = 0;
+    clusterMap = ClusterMap.EMPTY;
+  }
+
   /** A planned stop without a drain order, as on SIGTERM. */
   void terminate() {
     drained = true;
@@ -120,6 +126,7 @@ final class FakeServer {
         .addMountPoints(MountPoint.newBuilder().setDataDirectory("/mnt/disk").setPath(mountPoint))
         .setClusterId(serverId == 0 ? "" : "cluster")
         .setServerId(serverId)
+        .setConfirmedMapVersion(serverId == 0 ? 0 : clusterMap.getVersion())
         .setAddress(address)
         .setIpAddress(ipAddress)
         .setRack(rack)
@@ -173,8 +180,6 @@ final class FakeServer {
             .setDrained(drained)
             .setFeatureLevel(featureLevel.getNumber())
             .setKnownMapVersion(clusterMap.getVersion())
-            .setHighestServerId(
-                clusterMap.getMembers().stream().mapToInt(Member::serverId).max().orElse(0))
             .setAcceptsMapDelta(true)
             .setUnderReplicatedBytes(underReplicatedBytes)
             .setRecentWriteBytes(recentWriteBytes)

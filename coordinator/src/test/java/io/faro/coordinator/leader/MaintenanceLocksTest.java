@@ -301,7 +301,10 @@ class MaintenanceLocksTest {
     assertThat(acquire("s1").getWaitingReason())
         .contains("'s6' of domain 5 is restarting or silent");
     cluster.time.runUntil(
-        () -> ClusterState.fromSnapshot(cluster.log.getCommittedState()).findServer(6).getDead());
+        () ->
+            ClusterState.fromSnapshot(cluster.log.getCommittedState())
+                .findServer(cluster.servers.get(5).serverId)
+                .getDead());
     assertThat(acquire("s1").getWaitingReason()).contains("has not yet checked its blocks");
 
     server.underReplicatedBytes = 7;

@@ -11,7 +11,6 @@ import static io.faro.transport.proto.MemberStatus.MEMBER_STATUS_MAINTENANCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.faro.coordinator.proto.ServerRecord;
 import io.faro.core.Address;
 import io.faro.core.placement.Member;
 import io.faro.transport.ProtoConversions;
@@ -87,11 +86,14 @@ class MembershipTest {
     cluster.runSeconds(2);
     assertThat(server.serverId).isZero();
     assertThat(server.refusal).hasMessageContaining("/mnt/disk is not mounted");
+    assertThat(cluster.getStatus(server).getServerId()).isEqualTo(serverId);
 
     server.mountPoint = "/mnt/disk";
     server.start();
     cluster.runSeconds(2);
-    assertThat(server.serverId).isEqualTo(serverId);
+    assertThat(cluster.getStatus(server).getServerId())
+        .isEqualTo(server.serverId)
+        .isNotEqualTo(serverId);
   }
 
   @Test
@@ -117,26 +119,6 @@ class MembershipTest {
     assertThat(server.clusterMap.getMembers())
         .filteredOn(first::isIndependentOf)
         .containsExactly(findMember(server));
-  }
-
-  @Test
-  void newLeaderPublishesTheRacksThatVersion010Recorded() {
-    cluster.call(
-        leader -> {
-          for (FakeServer recorded : cluster.servers) {
-            ServerRecord.Builder record =
-                leader.membership.resolveServer(recorded.name).toBuilder();
-            record.getRegistrationBuilder().setRack("rack" + recorded.serverId % 2);
-            leader.membership.putServer(record);
-          }
-          return true;
-        });
-    cluster.failOver();
-    cluster.runSeconds(3);
-
-    assertThat(server.clusterMap.getMembers())
-        .filteredOn(findMember(server)::isIndependentOf)
-        .hasSize(2);
   }
 
   @Test
@@ -236,7 +218,7 @@ class MembershipTest {
         .isSorted()
         .doesNotHaveDuplicates()
         .endsWith(cluster.getStatus(server).getRepairEpoch());
-    assertThat(server.serverId).isEqualTo(original.getServerId());
+    assertThat(server.serverId).isNotEqualTo(original.getServerId());
     assertThat(cluster.getStatus(server).getDomain()).isEqualTo(original.getDomain());
     assertThat(cluster.getStatus(server).getAddress()).isEqualTo("elsewhere:2");
   }
@@ -250,7 +232,7 @@ class MembershipTest {
     assertRegistrationRefused(
         server.newRegistration().setName("s3"),
         ERROR_CODE_FAILED_PRECONDITION,
-        "belong to server id 2");
+        "belong to server id " + server.serverId);
     assertRegistrationRefused(
         server.newRegistration().setName("a\nb"), ERROR_CODE_INVALID_ARGUMENT, "control character");
     assertRegistrationRefused(
@@ -269,7 +251,9 @@ class MembershipTest {
     Function<Leader, ServerStatus> decommission =
         leader ->
             leader.serverAdministration.decommissionServer(
-                DecommissionServerRequest.newBuilder().setServer("2").build());
+                DecommissionServerRequest.newBuilder()
+                    .setServer(Integer.toString(server.serverId))
+                    .build());
     DiskReport missing = server.disk.toBuilder().setState("missing").build();
     server.disk = missing;
     cluster.runSeconds(2);
@@ -289,7 +273,7 @@ class MembershipTest {
   @Test
   void serverIsRemovedOnlyAfterItsDecommissionAndItsIdIsNotReused() {
     DecommissionServerRequest decommission =
-        DecommissionServerRequest.newBuilder().setServer("2").build();
+        DecommissionServerRequest.newBuilder().setServer(Integer.toString(server.serverId)).build();
     Function<Leader, Empty> removal =
         leader ->
             leader.serverAdministration.removeServer(
@@ -313,10 +297,11 @@ class MembershipTest {
         ERROR_CODE_FAILED_PRECONDITION,
         "cluster other");
     assertThat(server.refusal).hasMessageContaining("was removed");
-    server.serverId = 0;
+    int removedId = server.serverId;
+    server.erase();
     server.start();
     cluster.runSeconds(1);
-    assertThat(server.serverId).isEqualTo(5);
+    assertThat(server.serverId).isNotIn(0, removedId);
   }
 
   @Test
@@ -327,7 +312,7 @@ class MembershipTest {
 
     assertThat(MemberList.parseFrom(encodeUpdate(baseVersion, true)).getMembersList())
         .extracting(MemberEntry::getServerId)
-        .containsExactly(3);
+        .containsExactly(cluster.servers.get(2).serverId);
     assertThat(encodeUpdate(baseVersion, false)).isEqualTo(encodeUpdate(0, true));
   }
 
@@ -362,7 +347,7 @@ class MembershipTest {
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
     cluster.runSeconds(2);
-    assertThat(cluster.getServerLoads(applicationId)).containsExactly(255, 0, 101, 255, 0);
+    assertThat(cluster.getServerLoads(applicationId)).containsExactly(0, 101, 255, 0);
   }
 
   @Test
@@ -374,7 +359,7 @@ class MembershipTest {
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
     cluster.runSeconds(2);
-    assertThat(cluster.getServerLoads(applicationId)).containsExactly(255, 254, 50, 254, 50);
+    assertThat(cluster.getServerLoads(applicationId)).containsExactly(254, 50, 254, 50);
   }
 
   private ByteString encodeUpdate(long knownVersion, boolean acceptsDelta) {
@@ -385,7 +370,7 @@ class MembershipTest {
   private void assertRegistrationRefused(
       RegisterServerRequest.Builder request, ErrorCode expectedCode, String expectedText) {
     cluster.assertRefused(
-        leader -> leader.membership.registerServer(request.build()), expectedCode, expectedText);
+        leader -> leader.registerServer(request.build()), expectedCode, expectedText);
   }
 
   private void restart(FakeServer restarted) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.faro.coordinator.proto.ClusterRecord;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.core.FeatureLevel;
 import io.faro.transport.proto.AcquireLockRequest;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.Inventory;
@@ -18,7 +19,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log loses committed entries, with or without {@code coordinator recover}. */
 class RolledBackLogTest {
@@ -132,7 +132,7 @@ class RolledBackLogTest {
     lostServer.silent = false;
     cluster.runSeconds(3);
 
-    assertThat(cluster.getStatus(laterServer).getServerId()).isGreaterThan(lostServer.serverId);
+    assertThat(cluster.getStatus(laterServer).getServerId()).isNotIn(0, lostServer.serverId);
     assertThat(cluster.getStatus(lostServer).getLive()).isTrue();
   }
 
@@ -147,7 +147,7 @@ class RolledBackLogTest {
     FakeServer laterServer = cluster.addServer();
     cluster.runSeconds(6);
 
-    assertThat(cluster.getStatus(laterServer).getServerId()).isGreaterThan(lostServer.serverId);
+    assertThat(cluster.getStatus(laterServer).getServerId()).isNotIn(0, lostServer.serverId);
   }
 
   @Test
@@ -160,11 +160,10 @@ class RolledBackLogTest {
     FakeServer laterServer = cluster.addServer();
     cluster.runSeconds(15);
 
-    assertThat(laterServer.serverId).isGreaterThan(lostServer.serverId);
+    assertThat(laterServer.serverId).isNotIn(0, lostServer.serverId);
   }
 
   @Test
-  @ExpectedToFail("a known issue; see journal/bug-reissued-ids.md")
   void serverIdIsNotIssuedAgainIfTheRunningServersNeverHeardOfIt() {
     StateSnapshot backup = cluster.log.getCommittedState();
     cluster.servers.forEach(holder -> holder.silent = true);
@@ -176,7 +175,45 @@ class RolledBackLogTest {
     FakeServer laterServer = cluster.addServer();
     cluster.runSeconds(15);
 
-    assertThat(laterServer.serverId).isNotEqualTo(lostServer.serverId);
+    assertThat(laterServer.serverId).isNotIn(0, lostServer.serverId);
+  }
+
+  @Test
+  void lostServerIsNoticedAlthoughNewOnesHaveReachedItsMapVersion() {
+    StateSnapshot backup = cluster.log.getCommittedState();
+    cluster.addServer();
+    cluster.runSeconds(3);
+    cluster.servers.forEach(holder -> holder.silent = true);
+    long lostMapVersion = readCluster().getMapVersion();
+    restore(backup);
+    cluster.addServer();
+    cluster.addServer();
+    cluster.runSeconds(1);
+    assertThat(readCluster().getMapVersion()).isGreaterThan(lostMapVersion);
+
+    server.silent = false;
+    cluster.runSeconds(2);
+
+    assertThat(server.clusterMap.listsEveryHolderSince(lostMapVersion)).isFalse();
+  }
+
+  @Test
+  void sequentialIdIsNotIssuedAgainBeforeTheFinalization() {
+    FakeCluster unfinalized = new FakeCluster(2, 1, FeatureLevel.V0_2_1);
+    StateSnapshot backup = unfinalized.log.getCommittedState();
+    unfinalized.servers.forEach(FakeServer::crash);
+    for (int restoreCount = 0; restoreCount < 5; restoreCount++) {
+      FakeServer added = unfinalized.addServer();
+      unfinalized.runSeconds(2);
+      added.crash();
+      unfinalized.log.restore(backup);
+      unfinalized.failOver();
+    }
+
+    assertThat(unfinalized.servers)
+        .map(added -> added.serverId)
+        .doesNotHaveDuplicates()
+        .doesNotContain(0);
   }
 
   @Test
@@ -185,7 +222,7 @@ class RolledBackLogTest {
     RegisterServerRequest clone =
         server.newRegistration().setName("clone").setConfirmedMapVersion(mapVersion).build();
 
-    assertThatThrownBy(() -> cluster.call(leader -> leader.membership.registerServer(clone)))
+    assertThatThrownBy(() -> cluster.call(leader -> leader.registerServer(clone)))
         .hasMessageContaining("has too");
     assertThat(readCluster().getMapVersion()).isGreaterThan(mapVersion);
     assertThat(readCluster().getRecoveryMapVersion()).isZero();

@@ -5,6 +5,7 @@ import static io.faro.transport.proto.ErrorCode.ERROR_CODE_NOT_FOUND;
 import static io.faro.transport.proto.ErrorCode.ERROR_CODE_UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.faro.core.FeatureLevel;
 import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.RegisterServerRequest;
@@ -13,7 +14,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ServerRemovalTest {
-  private final FakeCluster cluster = new FakeCluster(4);
+  private FakeCluster cluster = new FakeCluster(4);
 
   @Test
   void removalWaitsForTheCheckThatAnotherRemovalHasStarted() {
@@ -39,67 +40,38 @@ class ServerRemovalTest {
 
   @Test
   void repeatedRemovalOfANumericNameDoesNotRemoveTheServerWithThatId() {
-    FakeServer numbered = new FakeServer(cluster, "2");
+    String name = Integer.toString(cluster.servers.get(1).serverId);
+    FakeServer numbered = new FakeServer(cluster, name);
     numbered.address = "numbered:1";
     numbered.start();
     cluster.runSeconds(5);
-    cluster.call(newRemoval("2", true));
+    cluster.call(newRemoval(name, true));
     cluster.failOver();
 
-    cluster.assertRefused(newRemoval("2", true), ERROR_CODE_NOT_FOUND, "no server");
+    cluster.assertRefused(newRemoval(name, true), ERROR_CODE_NOT_FOUND, "no server");
     assertThat(cluster.getStatus().getServersCount()).isEqualTo(4);
   }
 
   @Test
   void repeatedRemovalOfANumericNameDoesNotRemoveALaterServerWithThatId() {
-    FakeServer numbered = new FakeServer(cluster, "6");
+    cluster = new FakeCluster(4, 1, FeatureLevel.V0_2_1);
+    int laterId = cluster.servers.get(3).serverId + 2;
+    String name = Integer.toString(laterId);
+    FakeServer numbered = new FakeServer(cluster, name);
     numbered.start();
     cluster.runSeconds(5);
-    cluster.call(newRemoval("6", true));
+    cluster.call(newRemoval(name, true));
     FakeServer later = new FakeServer(cluster, "later");
     later.start();
     cluster.runSeconds(5);
-    assertThat(cluster.getStatus(later).getServerId()).isEqualTo(6);
+    assertThat(cluster.getStatus(later).getServerId()).isEqualTo(laterId);
 
-    cluster.assertRefused(newRemoval("6", true), ERROR_CODE_NOT_FOUND, "no server");
+    cluster.assertRefused(newRemoval(name, true), ERROR_CODE_NOT_FOUND, "no server");
   }
 
   @Test
-  void successorWithoutASavedMapMovesToTheAddressOfTheReplacedHost() {
-    FakeServer replaced = cluster.servers.get(1);
-    replaced.silent = true;
-    cluster.runSeconds(15);
-    RegisterServerRequest.Builder request =
-        replaced.newRegistration().clearConfirmedMapVersion().clearConfirmedIncarnation();
-    RegisterServerRequest first =
-        request.clone().clearServerId().setAddress("temporary:1").setIncarnation(7).build();
-    cluster.call(leader -> leader.membership.registerServer(first));
-
-    RegisterServerRequest moved = request.setIncarnation(8).setRecoveredIncarnation(7).build();
-    cluster.call(leader -> leader.membership.registerServer(moved));
-
-    assertThat(cluster.getStatus(replaced).getIncarnation()).isEqualTo(8);
-  }
-
-  @Test
-  void serverWhoseNewIdTheLogHasLostJoinsAfterTheRemovalOfItsOldOne() {
-    FakeServer server = cluster.servers.get(1);
-    server.serverId = 9;
-    server.start();
-    cluster.runSeconds(2);
-    cluster.assertRefused(
-        leader -> leader.membership.registerServer(server.newRegistration().build()),
-        ERROR_CODE_FAILED_PRECONDITION,
-        "faro server remove --force s2");
-
-    cluster.call(newRemoval("s2", true));
-    cluster.runSeconds(2);
-
-    assertThat(cluster.getStatus(server).getServerId()).isEqualTo(9);
-  }
-
-  @Test
-  void newServerGetsNoIdAboveTheMaximum() {
+  void newServerGetsNoIdAboveTheMaximumOfVersion021BeforeTheFinalization() {
+    cluster = new FakeCluster(4, 1, FeatureLevel.V0_2_1);
     FakeServer last = new FakeServer(cluster, "last");
     last.serverId = 1_000_000;
     last.start();
@@ -107,9 +79,9 @@ class ServerRemovalTest {
     RegisterServerRequest request = new FakeServer(cluster, "new").newRegistration().build();
 
     cluster.assertRefused(
-        leader -> leader.membership.registerServer(request),
+        leader -> leader.registerServer(request),
         ERROR_CODE_FAILED_PRECONDITION,
-        "exceeds the maximum of 1000000");
+        "exceeds the maximum of version 0.2.1, 1000000");
   }
 
   @Test
@@ -123,9 +95,9 @@ class ServerRemovalTest {
             .setConfirmedMapVersion(server.clusterMap.getVersion())
             .build();
     server.silent = true;
-    cluster.call(leader -> leader.membership.registerServer(delayed));
+    cluster.call(leader -> leader.registerServer(delayed));
 
-    cluster.call(leader -> leader.membership.registerServer(repeated));
+    cluster.call(leader -> leader.registerServer(repeated));
 
     assertThat(cluster.getStatus(server).getIncarnation()).isEqualTo(server.incarnation);
   }

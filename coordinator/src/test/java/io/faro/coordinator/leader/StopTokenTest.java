@@ -26,7 +26,7 @@ class StopTokenTest {
             .setRecoveredIncarnation(server.incarnation + tokenOffset)
             .build();
 
-    cluster.call(leader -> leader.membership.registerServer(request));
+    cluster.call(leader -> leader.registerServer(request));
 
     assertThat(cluster.getStatus(server).getRepairEpoch() > repairEpoch).isEqualTo(expectedRepair);
   }

@@ -83,7 +83,7 @@ class UpgradeTest {
 
     cluster.runSeconds(90);
     assertThat(listFlushingServers()).containsExactly("s3");
-    assertThat(cluster.getServerLoads(applicationId)).containsExactly(255, 0, 255, 254, 0, 0, 0, 0);
+    assertThat(cluster.getServerLoads(applicationId)).containsExactly(0, 255, 254, 0, 0, 0, 0);
   }
 
   @Test
@@ -97,7 +97,7 @@ class UpgradeTest {
 
     assertThat(listFlushingServers()).hasSize(11);
     assertThat(cluster.getServerLoads(applicationId))
-        .containsExactly(255, 255, 254, 254, 254, 0, 0, 0, 0, 0, 0, 0, 0);
+        .containsExactly(255, 254, 254, 254, 0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   @Test
@@ -115,7 +115,7 @@ class UpgradeTest {
         .filteredOn(server -> server.running && server.lastResponse.getRestartsNext())
         .containsExactly(cluster.servers.get(1));
     assertThat(cluster.getServerLoads(applicationId))
-        .containsExactly(255, 255, 254, 25, 25, 25, 25, 25, 25, 25, 25, 25, 40);
+        .containsExactly(255, 254, 25, 25, 25, 25, 25, 25, 25, 25, 25, 40);
   }
 
   @Test
@@ -130,7 +130,7 @@ class UpgradeTest {
     cluster.runSeconds(5);
 
     assertThat(cluster.getServerLoads(applicationId))
-        .containsExactly(255, 255, 254, 63, 63, 63, 63, 63, 63, 63, 63, 63, 63);
+        .containsExactly(255, 254, 63, 63, 63, 63, 63, 63, 63, 63, 63, 63);
   }
 
   @Test
@@ -213,7 +213,10 @@ class UpgradeTest {
     assertThat(status.getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
     assertThat(status.getWavesList())
         .extracting(wave -> wave.getServerIds(0))
-        .containsExactly(3, 1, 2);
+        .containsExactly(
+            failedServer.serverId,
+            cluster.servers.get(0).serverId,
+            cluster.servers.get(1).serverId);
     assertThat(cluster.servers).allMatch(server -> server.running && server.version.equals("1"));
     assertThat(cluster.group.restarts).isEmpty();
   }

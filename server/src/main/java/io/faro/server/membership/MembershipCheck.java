@@ -74,7 +74,6 @@ public final class MembershipCheck {
   private ClusterMap newestMap;
   private long confirmationCount;
   private long silentTickCount;
-  private int failedAnnouncementCount;
   private boolean asking;
   private boolean refused;
 
@@ -117,42 +116,15 @@ public final class MembershipCheck {
     setState(State.EXCLUDED);
   }
 
-  /** Call it once a heartbeat interval, with the server's current map. */
-  public void tick(ClusterMap currentMap) {
+  /** Call it once a heartbeat interval. */
+  public void tick() {
     silentTickCount++;
     if (serverId != 0
-        && (refused || state == State.UNCONFIRMED || silentTickCount >= SILENT_TICK_COUNT)) {
-      announceProcess(currentMap.getVersion() > newestMap.getVersion() ? currentMap : newestMap);
-      if (!asking && !refused) {
-        askPeers();
-      }
+        && !asking
+        && !refused
+        && (state == State.UNCONFIRMED || silentTickCount >= SILENT_TICK_COUNT)) {
+      askPeers();
     }
-  }
-
-  /**
-   * Tells the {@link UnlistedServers} of one peer that this process runs. That suffices to prevent
-   * a loss error, and incomplete answers of several servers could keep a reader from asking others.
-   */
-  private void announceProcess(ClusterMap map) {
-    List<Member> peers = selectPeers(map);
-    Member confirmed = confirmedMap.get().findMember(serverId);
-    if (peers.isEmpty()) {
-      return;
-    }
-    int failureCount = failedAnnouncementCount;
-    ClusterMapRequest.Builder request =
-        ClusterMapRequest.newBuilder()
-            .setKnownVersion(Long.MAX_VALUE)
-            .setAnnouncedServerId(serverId)
-            .setAnnouncedAddress((confirmed == null ? address : confirmed.address()).toString());
-    requestMap(peers.get(failureCount % peers.size()), request.build())
-        .thenAcceptAsync(
-            answer -> {
-              if (answer == null && failureCount == failedAnnouncementCount) {
-                failedAnnouncementCount++;
-              }
-            },
-            loop);
   }
 
   private void askPeers() {
@@ -241,8 +213,7 @@ public final class MembershipCheck {
             response ->
                 new PeerAnswer(
                     ProtoConversions.decodeClusterMap(response.getMemberList()),
-                    response.hasConfirmationAgeMillis()
-                        && response.getConfirmationAgeMillis() >= 0))
+                    response.getConfirmationAgeMillis() >= 0))
         .whenComplete((peerAnswer, failure) -> answer.complete(peerAnswer));
     return answer;
   }

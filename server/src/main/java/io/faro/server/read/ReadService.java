@@ -9,7 +9,6 @@ import io.faro.core.block.BlockIndex;
 import io.faro.core.block.BlockRanges;
 import io.faro.core.block.RangeFilter;
 import io.faro.core.runtime.Platform;
-import io.faro.server.membership.UnlistedServers;
 import io.faro.server.metrics.Counters;
 import io.faro.server.read.RangeReader.Summary;
 import io.faro.server.read.ReadAdmission.Demand;
@@ -50,7 +49,6 @@ public final class ReadService {
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
-  private final UnlistedServers unlistedServers;
   private final LongSupplier repairEpoch;
   private final ReadAdmission admission;
   private final Executor indexExecutor;
@@ -63,14 +61,12 @@ public final class ReadService {
       BlockStore store,
       PhaseState phase,
       ApplicationTable applications,
-      UnlistedServers unlistedServers,
       Counters counters,
       LongSupplier repairEpoch,
       long readBufferBytes) {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
-    this.unlistedServers = unlistedServers;
     this.repairEpoch = repairEpoch;
     this.admission = new ReadAdmission(platform::getNanoTime, counters, readBufferBytes);
     this.indexExecutor = platform.newBlockingExecutor("read-index", INDEX_THREAD_COUNT);
@@ -104,7 +100,7 @@ public final class ReadService {
           shuffle,
           request.getAcceptsProgress(),
           query.maxInlineBytes() + MAX_INDEX_PAGE_BYTES,
-          () -> store.locate(query, control).thenApply(page -> toPerBlockReply(call, page)));
+          () -> store.locate(query, control).thenApply(page -> toPerBlockReply(page)));
     } else {
       trackRead(
           call,
@@ -206,7 +202,7 @@ public final class ReadService {
             page -> {
               page.inlineBlocks().release();
               LocateResponse response =
-                  toPerBlockReply(call, page).response().toBuilder().setFlushed(true).build();
+                  toPerBlockReply(page).response().toBuilder().setFlushed(true).build();
               CompletableFuture<Void> flushed =
                   page.entries().size() == 0
                       ? CompletableFuture.completedFuture(null)
@@ -247,7 +243,6 @@ public final class ReadService {
                 .thenApply(
                     summary ->
                         toReply(
-                            call,
                             query,
                             summary.pages(),
                             summary.ranges(),
@@ -289,7 +284,7 @@ public final class ReadService {
     long byteCount = entries.sumBlockLengths();
     int rangeBytes = summary.ranges().size() * BlockRanges.RANGE_BYTES;
     Reply<LocateResponse> rangesReply =
-        toReply(call, query, summary.pages(), summary.ranges(), Unpooled.EMPTY_BUFFER);
+        toReply(query, summary.pages(), summary.ranges(), Unpooled.EMPTY_BUFFER);
     if (byteCount == 0 || byteCount > query.maxInlineBytes()) {
       return admission.runAndRespond(
           call,
@@ -306,7 +301,7 @@ public final class ReadService {
                 .thenApply(
                     blocks -> {
                       if (blocks.readableBytes() == byteCount) {
-                        return toReply(call, query, summary.pages(), new BlockRanges(), blocks);
+                        return toReply(query, summary.pages(), new BlockRanges(), blocks);
                       }
                       blocks.release();
                       return rangesReply;
@@ -371,13 +366,9 @@ public final class ReadService {
   }
 
   private Reply<LocateResponse> toReply(
-      Call<LocateRequest, ?> call,
-      LocateQuery query,
-      LocateResult pages,
-      BlockRanges ranges,
-      ByteBuf blocks) {
+      LocateQuery query, LocateResult pages, BlockRanges ranges, ByteBuf blocks) {
     return new Reply<>(
-        newResponse(call, pages)
+        newResponse(pages)
             .setBlockRanges(UnsafeByteOperations.unsafeWrap(ranges.encode()))
             .setDeletedBelowAttemptId(store.getDeletedBelowAttemptId(query.shuffle()))
             .setQueuedDiskBytes(admission.getQueuedDiskBytes())
@@ -385,23 +376,18 @@ public final class ReadService {
         blocks);
   }
 
-  private Reply<LocateResponse> toPerBlockReply(Call<LocateRequest, ?> call, LocateResult page) {
+  private Reply<LocateResponse> toPerBlockReply(LocateResult page) {
     return new Reply<>(
-        newResponse(call, page)
+        newResponse(page)
             .setBlockIndex(UnsafeByteOperations.unsafeWrap(page.entries().encode()))
             .build(),
         page.inlineBlocks());
   }
 
-  /** A client before 0.2.1 takes complete answers of all members for the proof of a loss. */
-  private LocateResponse.Builder newResponse(Call<LocateRequest, ?> call, LocateResult page) {
-    boolean mayOverlookServer =
-        !call.getRequest().getAwaitsFormerMembers()
-            && ApplicationTable.isFromApplication(call)
-            && unlistedServers.isAnyRunning();
+  private LocateResponse.Builder newResponse(LocateResult page) {
     return LocateResponse.newBuilder()
         .setNextCursor(page.nextCursor())
-        .setIncomplete(page.incomplete() || mayOverlookServer)
+        .setIncomplete(page.incomplete())
         .setRepairEpoch(repairEpoch.getAsLong())
         .setUncached(page.uncached());
   }

@@ -6,7 +6,6 @@ import io.faro.transport.AdminMethods;
 import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.MemberStatus;
 import io.faro.transport.proto.RemoveServerRequest;
-import io.faro.transport.proto.ServerStatus;
 import java.time.Duration;
 import java.util.List;
 
@@ -142,16 +141,12 @@ final class MembershipFaults {
     monitor.waitUntilRepaired();
     SimulatedServer newServer = cluster.addServer();
     cluster.waitUntilHealthy();
-    List<ServerStatus> statuses = cluster.listServerStatuses();
-    int domain =
-        statuses.stream()
-            .filter(status -> status.getName().equals(newServer.getName()))
-            .findAny()
-            .orElseThrow()
-            .getDomain();
-    ServerStatus oldestOfDomain =
-        statuses.stream().filter(status -> status.getDomain() == domain).findFirst().orElseThrow();
-    cluster.getServer(oldestOfDomain.getName()).erase(Duration.ofSeconds(1));
+    int domain = cluster.getStatus(newServer).getDomain();
+    cluster.getServers().stream()
+        .filter(server -> cluster.getStatus(server).getDomain() == domain)
+        .findFirst()
+        .orElseThrow()
+        .erase(Duration.ofSeconds(1));
   }
 
   /** Erases a server while another, which may hold the other copies, cannot repair them. */

@@ -24,7 +24,9 @@ import io.faro.transport.rpc.RpcService;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,7 @@ final class SimulatedCoordinators {
   private ClusterState committedState = new ClusterState();
   private StateSnapshot initialState;
   private final List<Node> nodes = new ArrayList<>();
+  private final Deque<Integer> presetServerIds = new ArrayDeque<>();
   private long term;
   private int leaderIndex = -1;
   private boolean sequentialIds;
@@ -76,6 +79,11 @@ final class SimulatedCoordinators {
   /** Makes each leader continue the log's application ids, as one of version 0.1.0 does. */
   void issueSequentialIds() {
     sequentialIds = true;
+  }
+
+  /** Makes the leaders draw {@code serverIds} for the next servers. */
+  void presetServerIds(List<Integer> serverIds) {
+    presetServerIds.addAll(serverIds);
   }
 
   StateSnapshot takeSnapshot() {
@@ -114,7 +122,7 @@ final class SimulatedCoordinators {
     nodes.get(leaderIndex).leaderTerm = ++term;
   }
 
-  /** A leader skips application ids by its wall clock and random source, which this can zero. */
+  /** Controls the wall clock and the random source from which a leader takes ids. */
   private final class LeaderPlatform implements Platform {
     private final SimulatedProcess process;
 
@@ -129,7 +137,19 @@ final class SimulatedCoordinators {
 
     @Override
     public RandomGenerator getRandom() {
-      return sequentialIds ? () -> 0 : process.getRandom();
+      return new RandomGenerator() {
+        @Override
+        public long nextLong() {
+          return sequentialIds ? 0 : process.getRandom().nextLong();
+        }
+
+        @Override
+        public int nextInt(int origin, int bound) {
+          return presetServerIds.isEmpty()
+              ? process.getRandom().nextInt(origin, bound)
+              : presetServerIds.remove();
+        }
+      };
     }
 
     @Override

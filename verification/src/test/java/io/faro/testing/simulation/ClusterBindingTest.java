@@ -32,6 +32,7 @@ class ClusterBindingTest extends SimulationTestBase {
             cluster.network,
             cluster.keyRing,
             "other-");
+    other.coordinators.presetServerIds(listServerIds());
     other.waitUntilHealthy();
     Application otherApplication = registerWithSequentialId(other);
 
@@ -80,10 +81,15 @@ class ClusterBindingTest extends SimulationTestBase {
     return driver.registerApplication(target);
   }
 
+  private List<Integer> listServerIds() {
+    return cluster.listServerStatuses().stream().map(ServerStatus::getServerId).toList();
+  }
+
   private void reinitializeCluster(long firstApplicationId) {
-    // The servers register in the order of their ids, and so get the same ids again.
+    // The servers register in the order of the status, and so get the same ids again.
+    cluster.coordinators.presetServerIds(listServerIds());
     for (ServerStatus status : cluster.listServerStatuses()) {
-      cluster.getServer(status.getName()).erase(Duration.ofSeconds(status.getServerId()));
+      cluster.getServer(status.getName()).erase(Duration.ofSeconds(1 + status.getDomain()));
     }
     cluster.coordinators.restartFrom(
         InitialStates.createCluster(

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,9 +68,10 @@ class MembershipChangeTest extends SimulationTestBase {
     SimulatedCluster cluster = startCluster(Topology.withoutRacks(20));
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
     Application application = driver.registerApplication(cluster);
+    List<Integer> serverIds = presetNextServerId(cluster);
     List<CopyCheck.Shuffle> shuffles =
         IntStream.range(0, 10_000)
-            .filter(id -> joinDisplacesAHolder(application, id))
+            .filter(id -> joinDisplacesAHolder(application, id, serverIds))
             .limit(20)
             .mapToObj(id -> driver.registerUnpinnedShuffle(application, id))
             .map(handle -> driver.writeShuffle(handle, "text").handle().getKey())
@@ -91,18 +93,19 @@ class MembershipChangeTest extends SimulationTestBase {
     cluster.scheduler.runFor(Duration.ofMinutes(1));
     SimulatedClient driver = new SimulatedClient(cluster, "driver");
     Application application = driver.registerApplication(cluster);
+    List<Integer> serverIds = presetNextServerId(cluster);
     ShuffleHandle handle =
         driver.registerUnpinnedShuffle(
             application,
             IntStream.range(0, 10_000)
-                .filter(id -> joinDisplacesAHolder(application, id))
+                .filter(id -> joinDisplacesAHolder(application, id, serverIds))
                 .findFirst()
                 .orElseThrow());
     cluster.addServer();
     cluster.scheduler.runFor(Duration.ofSeconds(mapAgeSeconds));
 
     new SimulatedClient(cluster, "executor").writeShuffle(handle, "text");
-    findServer(cluster, 1).erase(SECOND);
+    findServer(cluster, serverIds.get(0)).erase(SECOND);
 
     assertBlockIsRepaired(cluster, handle);
   }
@@ -133,6 +136,14 @@ class MembershipChangeTest extends SimulationTestBase {
     assertBlockIsRepaired(cluster, handle);
   }
 
+  /** Returns the ids of the servers by domain, and then that of the next server. */
+  private static List<Integer> presetNextServerId(SimulatedCluster cluster) {
+    cluster.coordinators.presetServerIds(List.of(21));
+    return Stream.concat(
+            cluster.listServerStatuses().stream().map(ServerStatus::getServerId), Stream.of(21))
+        .toList();
+  }
+
   private static SimulatedServer findServer(SimulatedCluster cluster, int serverId) {
     return cluster.listServerStatuses().stream()
         .filter(status -> status.getServerId() == serverId)
@@ -152,18 +163,23 @@ class MembershipChangeTest extends SimulationTestBase {
   }
 
   /**
-   * Server 21 joins the domain of server 1, and moves it to the end of the order if it ranks
-   * higher.
+   * The last of 21 servers joins the domain of the first, and moves that to the end of the order if
+   * it ranks higher.
    */
-  private static boolean joinDisplacesAHolder(Application application, int shuffleId) {
+  private static boolean joinDisplacesAHolder(
+      Application application, int shuffleId, List<Integer> serverIds) {
     GroupPlacement placement =
         new GroupPlacement(shuffleId, 0, 1, 0, 0, List.of(), Durability.REPLICATED);
     List<Member> members =
-        IntStream.rangeClosed(1, 21)
+        IntStream.range(0, 21)
             .mapToObj(
-                id ->
+                index ->
                     new Member(
-                        id, new Address("server", id), (id - 1) % 20, Member.Status.ACTIVE, 0))
+                        serverIds.get(index),
+                        new Address("server", 1),
+                        index % 20,
+                        Member.Status.ACTIVE,
+                        0))
             .toList();
     long applicationId = application.getApplicationId();
     return CandidateOrder.compute(

@@ -11,7 +11,8 @@ import io.faro.testing.simulation.SimulatedClient.Shuffle;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log is rolled back, and the server that it lost is down and unknown to all others. */
 class ReissuedServerIdTest extends SimulationTestBase {
@@ -19,16 +20,17 @@ class ReissuedServerIdTest extends SimulationTestBase {
   private final SimulatedClient driver = new SimulatedClient(cluster, "driver");
   private final Application application = driver.registerApplication(cluster);
 
-  @Test
-  void firstOwnerCopiesItsBlocksToTheMembers() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostServerJoinsAgainOrCopiesItsBlocksAfterACollision(boolean idsCollide) {
     StateSnapshot backup = cluster.coordinators.takeSnapshot();
     List<Runnable> reconnections =
         cluster.getServers().stream()
             .map(server -> cluster.cutOff(server, "coordinator", "server", "executor"))
             .toList();
-    SimulatedServer firstOwner = cluster.addServer();
+    SimulatedServer lostServer = cluster.addServer();
     runSeconds(4);
-    int serverId = cluster.getStatus(firstOwner).getServerId();
+    int serverId = cluster.getStatus(lostServer).getServerId();
     ShuffleHandle handle =
         IntStream.range(0, 1_000)
             .mapToObj(id -> application.registerShuffle(new ShuffleSpec(id, 1, 0, Durability.DISK)))
@@ -36,17 +38,22 @@ class ReissuedServerIdTest extends SimulationTestBase {
             .findFirst()
             .orElseThrow();
     Shuffle shuffle = new SimulatedClient(cluster, "executor").writeShuffle(handle, "text");
-    firstOwner.suspendRestarts();
-    firstOwner.losePower();
+    lostServer.suspendRestarts();
+    lostServer.losePower();
     cluster.coordinators.restartFrom(backup);
     reconnections.forEach(Runnable::run);
     runSeconds(5);
-    SimulatedServer secondOwner = cluster.addServer();
+    cluster.coordinators.presetServerIds(idsCollide ? List.of(serverId) : List.of());
+    SimulatedServer laterServer = cluster.addServer();
     runSeconds(15);
-    assertThat(cluster.getStatus(secondOwner).getServerId()).isEqualTo(serverId);
+    assertThat(cluster.getStatus(laterServer).getServerId() == serverId).isEqualTo(idsCollide);
 
-    firstOwner.resumeRestarts();
-    cluster.waitUntil("the exit", firstOwner::isRemoved);
+    lostServer.resumeRestarts();
+    if (idsCollide) {
+      cluster.waitUntil("the exit", lostServer::isRemoved);
+    } else {
+      cluster.waitUntilHealthy();
+    }
 
     assertThat(driver.readShuffle(shuffle)).isEqualTo("text");
   }

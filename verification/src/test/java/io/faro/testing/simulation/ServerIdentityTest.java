@@ -6,6 +6,7 @@ import io.faro.client.Application;
 import io.faro.client.DataLossException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
+import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.InitialStates;
 import io.faro.core.Durability;
 import io.faro.testing.simulation.SimulatedClient.Shuffle;
@@ -339,6 +340,59 @@ class ServerIdentityTest extends SimulationTestBase {
 
     assertThat(cluster.getStatus(successor).getAddress())
         .isEqualTo(successor.getAddress().toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void erasedServerGetsANewIdAndReadersGetTheLossError(int serverCount) {
+    startApplication(Topology.withoutRacks(serverCount));
+    ShuffleHandle earlierHandle = registerShuffle(Durability.DISK);
+    Shuffle shuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    int serverId = cluster.getStatus(server).getServerId();
+
+    server.erase(SECOND);
+    CompletableFuture<String> read = new SimulatedClient(cluster, "reader").startRead(shuffle);
+    runSeconds(20);
+
+    assertThat(cluster.getStatus(server).getServerId()).isNotEqualTo(serverId);
+    assertThat(read)
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withCauseInstanceOf(DataLossException.class);
+    assertThat(driver.readShuffle(writeInNewExecutor(earlierHandle))).isEqualTo("text");
+  }
+
+  @Test
+  void blocksOfBothHostsSurviveARecoveryFromBeforeTheReplacement() {
+    startApplication(Topology.withoutRacks(3));
+    runSeconds(2);
+    SimulatedCoordinators coordinators = cluster.coordinators;
+    StateSnapshot backup = coordinators.takeSnapshot();
+    server.suspendRestarts();
+    server.losePower();
+    SimulatedServer successor = cluster.addSuccessor(server);
+    cluster.waitUntilHealthy();
+    Shuffle successorShuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    successor.suspendRestarts();
+    cluster.stopServer(successor);
+    coordinators.restartFrom(
+        InitialStates.recoverCluster(
+            backup, coordinators.getAddresses().get(0), driver.process.getEpochMillis()));
+    server.resumeRestarts();
+    runSeconds(20);
+    Shuffle returnedShuffle = writeInNewExecutor(registerShuffle(Durability.DISK));
+    assertThat(cluster.listBlocks(server, returnedShuffle.handle().getKey(), 1).get(0).size())
+        .isOne();
+    CompletableFuture<String> read = driver.startRead(successorShuffle);
+    runSeconds(20);
+
+    successor.resumeRestarts();
+    cluster.waitUntil("the exit", server::isRemoved);
+
+    assertThat(cluster.getStatus(successor).getAddress())
+        .isEqualTo(successor.getAddress().toString());
+    assertThat(cluster.await("the read", read)).isEqualTo("text");
+    assertThat(driver.readShuffle(returnedShuffle)).isEqualTo("text");
   }
 
   @Test

@@ -66,7 +66,9 @@ public final class FormerMemberProbe {
     return running;
   }
 
-  /** The address may now lead to another server, or to the successor with the same id. */
+  /**
+   * The address may now lead to another server, or to a successor to which 0.2.1 gave the same id.
+   */
   private boolean isFormerProcess(Member formerMember, RpcConnection connection) {
     ServerLink successor = table.findLink(formerMember.serverId());
     RpcConnection current = successor == null ? null : successor.getConnection();

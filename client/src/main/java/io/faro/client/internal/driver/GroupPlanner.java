@@ -1,12 +1,12 @@
 package io.faro.client.internal.driver;
 
-import com.google.protobuf.ByteString;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.GroupPlans;
 import io.faro.core.placement.Member;
+import io.faro.transport.ServerLoads;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -36,13 +36,13 @@ final class GroupPlanner {
   private final List<Member> activeMembers;
   private final List<Member> preferredMembers;
   private final int domainCount;
-  private final ByteString reportedLoads;
+  private final ServerLoads reportedLoads;
   private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
   private final List<List<Member>> groups = new ArrayList<>();
   private final List<List<Member>> unusedMembersByRank =
       List.of(new ArrayList<>(), new ArrayList<>());
 
-  private GroupPlanner(ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
+  private GroupPlanner(ClusterMap clusterMap, ServerLoads reportedLoads, RandomGenerator random) {
     this.random = random;
     this.members = clusterMap.getMembers();
     this.activeMembers =
@@ -56,13 +56,9 @@ final class GroupPlanner {
     this.preferredMembers = 2 * unavoided.size() > activeMembers.size() ? unavoided : activeMembers;
   }
 
-  /**
-   * Returns the pinned server ids of each group.
-   *
-   * @param reportedLoads indexed by server id
-   */
+  /** Returns the pinned server ids of each group. */
   static List<List<Integer>> planGroups(
-      ShuffleSpec spec, ClusterMap clusterMap, ByteString reportedLoads, RandomGenerator random) {
+      ShuffleSpec spec, ClusterMap clusterMap, ServerLoads reportedLoads, RandomGenerator random) {
     int groupCount = computeGroupCount(spec, clusterMap.getMembers().size());
     GroupPlanner planner = new GroupPlanner(clusterMap, reportedLoads, random);
     for (int index = 0; index < groupCount; index++) {
@@ -207,7 +203,7 @@ final class GroupPlanner {
 
   private int computeLoad(Member member) {
     int serverId = member.serverId();
-    int reportedLoad = serverId < reportedLoads.size() ? reportedLoads.byteAt(serverId) & 0xFF : 0;
-    return reportedLoad + REPLICA_LOAD * replicaCountsByServerId.getOrDefault(serverId, 0);
+    return reportedLoads.getLoad(serverId)
+        + REPLICA_LOAD * replicaCountsByServerId.getOrDefault(serverId, 0);
   }
 }

@@ -15,6 +15,7 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.ServerLoads;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.proto.EndApplicationRequest;
 import io.faro.transport.proto.ErrorCode;
@@ -30,7 +31,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -44,7 +44,6 @@ public final class LeasedApplication implements Application {
   private static final Logger LOG = LoggerFactory.getLogger(LeasedApplication.class);
   private static final int MAX_DELETIONS_PER_RENEWAL = 10_000;
   private static final int MIN_RENEW_INTERVAL_MILLIS = 100;
-  private static final byte NOT_SERVING_LOAD = (byte) 255;
   private static final Duration LEASE_CHECK_TIMEOUT = Duration.ofSeconds(1);
 
   /** A renewal that is later than this may only be in its backoff, while a leader would answer. */
@@ -120,7 +119,7 @@ public final class LeasedApplication implements Application {
     return ShuffleHandle.create(
         spec,
         GroupPlanner.planGroups(
-            spec, current.clusterMap(), current.lease().getServerLoads(), random),
+            spec, current.clusterMap(), ServerLoads.of(current.lease()), random),
         credential,
         coordinators.getAddresses(),
         current.clusterMap().getVersion(),
@@ -163,10 +162,9 @@ public final class LeasedApplication implements Application {
     Duration delay =
         Duration.ofNanos(context.getNanos() - current.leaseNanos())
             .minusMillis(lease.getRenewIntervalMillis());
-    ByteString loads = lease.getServerLoads();
     return new ClusterStatus(
         delay.isNegative() ? Duration.ZERO : delay,
-        IntStream.range(0, loads.size()).anyMatch(id -> loads.byteAt(id) != NOT_SERVING_LOAD),
+        ServerLoads.of(lease).hasServingServer(),
         lease.getDisksFull(),
         lease.getStoredBytes(),
         lease.getQuotaBytes());

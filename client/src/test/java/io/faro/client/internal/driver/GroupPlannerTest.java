@@ -8,6 +8,7 @@ import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
+import io.faro.transport.ServerLoads;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -57,7 +58,7 @@ class GroupPlannerTest {
         GroupPlanner.planGroups(
             ShuffleSpec.ofMapCount(0, 20_000, 1, Durability.REPLICATED),
             newClusterMap(400, 20, Set.of()),
-            ByteString.EMPTY,
+            new ServerLoads(ByteString.EMPTY, ByteString.EMPTY),
             random);
 
     assertThat(groups).hasSize(1600);
@@ -112,7 +113,7 @@ class GroupPlannerTest {
     return GroupPlanner.planGroups(
         new ShuffleSpec(0, partitionCount, estimatedBytes, Durability.REPLICATED),
         clusterMap,
-        loads,
+        new ServerLoads(loads, ByteString.EMPTY),
         random);
   }
 

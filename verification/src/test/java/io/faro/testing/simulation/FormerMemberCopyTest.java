@@ -2,19 +2,15 @@ package io.faro.testing.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.faro.client.Application;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
-import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockFormat;
 import io.faro.testing.support.SimulatedDisks.Condition;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
-import io.faro.transport.proto.LocateRequest;
-import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushSlice;
 import io.faro.transport.rpc.Notification;
@@ -24,20 +20,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * The requests of a client before 0.2.1, which knows no former member and no unregistered process.
- */
-class EarlierClientTest extends SimulationTestBase {
+/** A writer with an outdated map puts one copy on a removed or replaced server. */
+class FormerMemberCopyTest extends SimulationTestBase {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
-  private static final int PAYLOAD_BYTES = 100;
 
   private SimulatedCluster cluster;
   private ShuffleHandle handle;
@@ -45,58 +34,6 @@ class EarlierClientTest extends SimulationTestBase {
 
   /** The first candidate of {@link #handle}. */
   private SimulatedServer server;
-
-  @ParameterizedTest
-  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
-  void seesNoLossUntilARemovedServerHasCopiedItsBlocks(boolean replaced, boolean reachesLeader) {
-    registerShuffle(Durability.DISK);
-    pushBlock(server, true);
-    stallCopyAfterRemoval(replaced, reachesLeader);
-
-    assertThat(locateAtMembers(false))
-        .noneMatch(EarlierClientTest::hasBlock)
-        .filteredOn(LocateResponse::getIncomplete)
-        .hasSize(1);
-    assertThat(locateAtMembers(true)).noneMatch(LocateResponse::getIncomplete);
-
-    server.getBadSector().mend();
-    runSeconds(60);
-    assertThat(locateAtMembers(false)).anyMatch(EarlierClientTest::hasBlock);
-  }
-
-  @Test
-  void seesALossOnceTheRemovedServerHasStopped() {
-    registerShuffle(Durability.DISK);
-    pushBlock(server, true);
-    stallCopyAfterRemoval(false, true);
-
-    server.suspendRestarts();
-    server.losePower();
-    runSeconds(6);
-
-    assertThat(isLossProven()).isTrue();
-  }
-
-  @Test
-  void getsCompleteAnswersInAnOutageOfTheCoordinators() {
-    registerShuffle(Durability.DISK);
-    cluster.coordinators.killAll();
-    cluster.getServers().forEach(SimulatedServer::losePower);
-    runSeconds(30);
-
-    assertThat(locateAtMembers(false)).noneMatch(LocateResponse::getIncomplete);
-  }
-
-  @Test
-  @ExpectedToFail(
-      "the members cannot tell it from a destroyed one; see journal/bug-earlier-clients.md")
-  void seesNoLossWhileARemovedServerIsCutOffFromAllNodes() {
-    registerShuffle(Durability.DISK);
-    pushBlock(server, true);
-    endMembershipOfIsolatedServer(false);
-
-    assertThat(isLossProven()).isFalse();
-  }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -107,8 +44,8 @@ class EarlierClientTest extends SimulationTestBase {
     Runnable reconnect = cluster.cutOff(survivor, "server");
     // These blocks exceed the buffer, so the first ones are not cached.
     for (int attemptId = 0; attemptId < 200; attemptId++) {
-      pushBlock(server, newPush(false), attemptId, 8 << 10);
-      pushBlock(survivor, newPush(false), attemptId, 8 << 10);
+      pushBlock(server, newPush(), attemptId, 8 << 10);
+      pushBlock(survivor, newPush(), attemptId, 8 << 10);
       runSeconds(1);
     }
 
@@ -135,72 +72,13 @@ class EarlierClientTest extends SimulationTestBase {
     runSeconds(10);
   }
 
-  /** The server returns after its removal, with a disk that hides its block. */
-  private void stallCopyAfterRemoval(boolean replaced, boolean reachesLeader) {
-    server.suspendRestarts();
-    server.losePower();
-    if (replaced) {
-      cluster.waitUntilDead(server);
-      cluster.addSuccessor(server);
-    } else {
-      cluster.removeServer(server);
-    }
-    Runnable reconnectPeers = cluster.cutOff(server, "server");
-    Runnable reconnectLeader = cluster.cutOff(server, "coordinator");
-    server.getBadSector().activate();
-    server.resumeRestarts();
-    runSeconds(5);
-    reconnectPeers.run();
-    if (reachesLeader) {
-      reconnectLeader.run();
-    }
-    runSeconds(30);
-  }
-
-  /** Such a client reports a loss if every member gives a complete answer without the block. */
-  private boolean isLossProven() {
-    return locateAtMembers(false).stream()
-        .noneMatch(response -> response.getIncomplete() || hasBlock(response));
-  }
-
-  private static boolean hasBlock(LocateResponse response) {
-    return !response.getBlockIndex().isEmpty();
-  }
-
-  private List<LocateResponse> locateAtMembers(boolean awaitsFormerMembers) {
-    LocateRequest request =
-        LocateRequest.newBuilder()
-            .setApplicationId(handle.getKey().applicationId())
-            .setShuffleId(handle.getKey().shuffleId())
-            .addAllPartitionRanges(List.of(0, 1))
-            .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()))
-            .setAwaitsFormerMembers(awaitsFormerMembers)
-            .build();
-    return cluster.getServers().stream()
-        .map(
-            member -> {
-              RpcConnection connection = connect(member);
-              LocateResponse response =
-                  cluster.await(
-                      "the locations", connection.call(Methods.LOCATE, request, CALL_TIMEOUT));
-              connection.close();
-              return response;
-            })
-        .toList();
-  }
-
-  private PushRequest.Builder newPush(boolean sync) {
+  private PushRequest.Builder newPush() {
     return PushRequest.newBuilder()
         .setApplicationId(handle.getKey().applicationId())
-        .setSync(sync)
         .addSlices(
             PushSlice.newBuilder()
                 .setPlacement(ProtoConversions.toProto(handle.getPlacement(0)))
-                .setTopologyHash(sync ? 0 : handle.decodeClusterMap().getTopologyHash()));
-  }
-
-  private void pushBlock(SimulatedServer target, boolean sync) {
-    pushBlock(target, newPush(sync), 0, PAYLOAD_BYTES);
+                .setTopologyHash(handle.decodeClusterMap().getTopologyHash()));
   }
 
   private void pushBlock(
