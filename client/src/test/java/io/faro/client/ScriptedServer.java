@@ -1,5 +1,6 @@
 package io.faro.client;
 
+import io.faro.transport.proto.Holder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
@@ -67,6 +68,8 @@ final class ScriptedServer {
   UnaryOperator<LocateResponse> locateRewriter = response -> response;
   boolean holdsAcknowledgements;
   boolean holdsCredits;
+  boolean holdsHolderRequests;
+  final List<Holder> laterHolders = new ArrayList<>();
   boolean grantsRedirectedCredits;
   boolean holdsReads;
   boolean hasStalledDisk;
@@ -122,6 +125,14 @@ final class ScriptedServer {
                         holdsCredits
                             && !(grantsRedirectedCredits && call.getRequest().getRedirected()),
                         () -> call.respond(CreditResponse.newBuilder().setCreditId(7).build())))
+            .handle(
+                Methods.RECORD_HOLDERS,
+                call -> {
+                  laterHolders.addAll(call.getRequest().getHoldersList());
+                  if (!holdsHolderRequests) {
+                    call.respond(Empty.getDefaultInstance());
+                  }
+                })
             .handle(Methods.LOCATE, this::admitLocate)
             .handle(Methods.FETCH_RANGES, this::admitFetch)
             .handle(

@@ -19,6 +19,9 @@ public final class Limits {
   /** The largest number of blocks in one fetch request. */
   public static final int MAX_FETCH_BLOCKS = 32_768;
 
+  /** The servers that one slice names. A writer stays far below it, even with hedges. */
+  public static final int MAX_HOLDERS = 256;
+
   /** The largest partition count of one shuffle. Spark has the same limit. */
   public static final int MAX_PARTITIONS = 1 << 24;
 

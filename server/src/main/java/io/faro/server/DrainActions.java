@@ -104,10 +104,9 @@ final class DrainActions implements DrainController.Actions {
   }
 
   private CompletableFuture<Void> saveLastRepairedMap() {
-    RepairService.Progress progress = state.repair.getProgress();
-    ClusterMap map =
-        progress.getUnderReplicatedBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap();
-    return limitWait(mapFile.save(state.stopToken.get(), map), MAP_SAVE_TIMEOUT);
+    long stopToken = state.stopToken.get();
+    return limitWait(
+        state.repair.stop().thenCompose(map -> mapFile.save(stopToken, map)), MAP_SAVE_TIMEOUT);
   }
 
   /** Returns a future that completes on the loop when {@code step} ends or its time is up. */

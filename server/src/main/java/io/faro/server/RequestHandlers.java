@@ -91,6 +91,7 @@ final class RequestHandlers {
         new RpcService()
             .handleWithPayload(Methods.PUSH, pushes::admitPush)
             .handle(Methods.ACQUIRE_CREDIT, pushes::acquireCredit)
+            .handle(Methods.RECORD_HOLDERS, pushes::recordHolders)
             .handle(Methods.LOCATE, reads::locate)
             .handle(Methods.FETCH, reads::fetch)
             .handle(Methods.FETCH_RANGES, reads::fetchRanges)

@@ -225,16 +225,13 @@ final class ServerComponents {
         counters);
   }
 
-  /**
-   * Returns the repair's progress. While the server drains or leaves, admitted pushes count too.
-   */
+  /** Returns the repair's progress, with the admitted pushes that will need a copy. */
   RepairService.Progress getRepairProgress() {
     // A push reaches the repair's count before it leaves the admission's, hence this order.
     long admittedBytes = handlers.pushes.getReservedBytes();
+    long singleCopyBytes = handlers.pushes.getAdmittedSingleCopyBytes();
     RepairService.Progress progress = repair.getProgress();
-    return progress.leaving() || drainState == State.DRAINING
-        ? progress.addRecentBytes(admittedBytes)
-        : progress;
+    return progress.addRecentBytes(progress.leaving() ? admittedBytes : singleCopyBytes);
   }
 
   /** Returns whether the server is leaving, and its peers have every block. */

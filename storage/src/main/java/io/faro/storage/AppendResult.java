@@ -17,6 +17,7 @@ public record AppendResult(
    *
    * @param deleted the slice has a block below the deletion watermark and was not stored
    * @param groupBytes the bytes of the slice's group in this store, the slice included
+   * @param peersChanged the group lacked one of the slice's peers
    */
-  public record SliceResult(boolean deleted, long groupBytes) {}
+  public record SliceResult(boolean deleted, long groupBytes, boolean peersChanged) {}
 }

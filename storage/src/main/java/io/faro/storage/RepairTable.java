@@ -1,12 +1,19 @@
 package io.faro.storage;
 
+import io.faro.core.ShuffleKey;
+import java.util.Set;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which groups of a store may lack a copy on another server. The state is part of each group, so it
+ * The peers of a store's groups, which are the servers with the other copies, and which groups may
+ * lack such a copy. The state is part of each group, so it
  * ends with the group, and fits in any heap that holds the groups. Thread-safe.
  */
 public interface RepairTable {
+  /** Stands for peers that only the group's candidate order tells. A recovered group has it. */
+  int UNKNOWN_PEER_ID = 0;
+
   /** Why a group needs a pass. */
   enum Cause {
     /** The other copy of an append may be on a server whose failure this one would not notice. */
@@ -31,9 +38,10 @@ public interface RepairTable {
     /**
      * Records that the blocks that the pass listed have their copies.
      *
+     * @param peerIds the servers with those copies
      * @param listingComplete false if an unavailable disk may have hidden others
      */
-    void finish(boolean listingComplete);
+    void finish(List<Integer> peerIds, boolean listingComplete);
 
     /** Records that the pass missed its goal. */
     void fail();
@@ -49,7 +57,21 @@ public interface RepairTable {
    */
   record Totals(long pendingBytes, long backlogBytes, long hiddenBytes, boolean mayHaveLastCopy) {}
 
-  /** Makes {@code group} pending until a pass that starts later finishes. It may be deleted. */
+  /** A group that is not stored is ignored, here and below. */
+  void addPeers(GroupKey group, List<Integer> peerIds);
+
+  void removePeer(GroupKey group, int peerId);
+
+  /** Marks each group of {@code peerId} for a loss, removes that peer, and returns the shuffles. */
+  Set<ShuffleKey> markGroupsOfLostPeer(int peerId);
+
+  /** Returns whether any group has {@link #UNKNOWN_PEER_ID}, which only a scan finds. */
+  boolean hasUnknownPeers();
+
+  /** Returns the stored groups that share a partition with {@code group}. */
+  List<GroupKey> listOverlappingGroups(GroupKey group);
+
+  /** Makes {@code group} pending until a pass that starts later finishes. */
   void markGroup(GroupKey group, Cause cause);
 
   /**

@@ -1,5 +1,6 @@
 package io.faro.storage;
 
+import java.util.List;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
 
@@ -7,14 +8,16 @@ import io.faro.core.placement.GroupPlacement;
  * A snapshot of one partition group in a store.
  *
  * @param singleCopy the group has blocks that were acknowledged without a second copy
- * @param version increases with each append to the group; valid until the store closes
+ * @param version increases with each change of the group; valid until the store closes
+ * @param peerIds the servers that have the other copies, as in the {@link RepairTable}
  */
 public record StoredGroup(
     long applicationId,
     GroupPlacement placement,
     long storedBytes,
     boolean singleCopy,
-    long version) {
+    long version,
+    List<Integer> peerIds) {
   public ShuffleKey getShuffle() {
     return new ShuffleKey(applicationId, placement.shuffleId());
   }

@@ -168,14 +168,14 @@ class AppendTest extends StoreFixture {
     open();
     StoredGroup listed = listGroups().get(0);
     assertThat(listed)
-        .isEqualTo(new StoredGroup(7, getPlacement(SHUFFLE), 100, true, listed.version()));
+        .isEqualTo(new StoredGroup(7, getPlacement(SHUFFLE), 100, true, listed.version(), List.of(RepairTable.UNKNOWN_PEER_ID)));
 
     RepairTable.Pass pass = startPass();
     append(SHUFFLE, getPlacement(SHUFFLE), Block.listOfAttempt(1, 1, 76), true).synced().join();
-    pass.finish(/* listingComplete= */ true);
+    pass.finish(List.of(), /* listingComplete= */ true);
     assertThat(listGroups().get(0).singleCopy()).isTrue();
 
-    startPass().finish(/* listingComplete= */ true);
+    startPass().finish(List.of(), /* listingComplete= */ true);
     restart();
     assertThat(listGroups().get(0).singleCopy()).isFalse();
   }

@@ -86,9 +86,9 @@ class GoldenFilesTest extends StoreFixture {
     expected.addAll(SECOND_RUN);
     assertBlocks(readAll(SHUFFLE), expected);
     assertThat(listGroups())
-        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("version")
+        .usingRecursiveFieldByFieldElementComparatorIgnoringFields("version", "peerIds")
         .containsExactlyInAnyOrder(
-            new StoredGroup(7, getPlacement(SHUFFLE), 70 * 33, true, 0),
-            new StoredGroup(7, SPLIT_GROUP, 178, false, 0));
+            new StoredGroup(7, getPlacement(SHUFFLE), 70 * 33, true, 0, List.of()),
+            new StoredGroup(7, SPLIT_GROUP, 178, false, 0, List.of()));
   }
 }

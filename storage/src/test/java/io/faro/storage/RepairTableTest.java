@@ -34,10 +34,10 @@ class RepairTableTest extends StoreFixture {
     table.markGroup(GROUP, cause);
     assertThat(startPass()).isNull();
 
-    firstPass.finish(/* listingComplete= */ true);
+    firstPass.finish(List.of(), /* listingComplete= */ true);
     assertThat(table.getTotals().pendingBytes()).isEqualTo(GROUP_BYTES);
 
-    startPass().finish(/* listingComplete= */ true);
+    startPass().finish(List.of(), /* listingComplete= */ true);
     assertThat(table.getTotals()).isEqualTo(new Totals(0, 0, 0, false));
   }
 
@@ -52,7 +52,7 @@ class RepairTableTest extends StoreFixture {
     table.offerFailedGroups();
     Pass pass = startPass();
     table.markGroup(GROUP, Cause.APPEND);
-    pass.finish(/* listingComplete= */ true);
+    pass.finish(List.of(), /* listingComplete= */ true);
     assertThat(table.getTotals()).isEqualTo(new Totals(GROUP_BYTES, 0, 0, false));
 
     table.markGroup(GROUP, Cause.LOSS);
@@ -62,14 +62,14 @@ class RepairTableTest extends StoreFixture {
   @Test
   void misplacedAppendCountsAsHiddenOnlyAfterALossOnAnotherServer() {
     table.markGroup(GROUP, Cause.APPEND);
-    startPass().finish(/* listingComplete= */ false);
+    startPass().finish(List.of(), /* listingComplete= */ false);
     assertThat(table.getTotals().hiddenBytes()).isZero();
 
     table.recordLossElsewhere();
     assertThat(table.getTotals().hiddenBytes()).isEqualTo(GROUP_BYTES);
 
     table.retryHiddenGroups();
-    startPass().finish(/* listingComplete= */ true);
+    startPass().finish(List.of(), /* listingComplete= */ true);
     assertThat(table.getTotals()).isEqualTo(new Totals(0, 0, 0, false));
   }
 
@@ -77,7 +77,7 @@ class RepairTableTest extends StoreFixture {
   void singleCopyThatADiskHidesIsNoBacklogAndKeepsItsMark() {
     append(SHUFFLE, GROUP.placement(), Block.listOfAttempt(1, 1, 76), true).synced().join();
 
-    startPass().finish(/* listingComplete= */ false);
+    startPass().finish(List.of(), /* listingComplete= */ false);
 
     assertThat(table.getTotals()).isEqualTo(new Totals(0, 0, 2 * GROUP_BYTES, true));
     assertThat(listGroups().get(0).singleCopy()).isTrue();
@@ -93,11 +93,11 @@ class RepairTableTest extends StoreFixture {
     table.markGroup(GROUP, Cause.LOSS);
     Pass pass = startPass();
 
-    deletedPass.finish(/* listingComplete= */ true);
+    deletedPass.finish(List.of(), /* listingComplete= */ true);
 
     assertThat(table.getTotals().pendingBytes()).isEqualTo(GROUP_BYTES);
     assertThat(startPass()).isNull();
-    pass.finish(/* listingComplete= */ true);
+    pass.finish(List.of(), /* listingComplete= */ true);
     assertThat(table.getTotals().pendingBytes()).isZero();
   }
 

@@ -1,5 +1,6 @@
 package io.faro.transport;
 
+import io.faro.transport.proto.RecordHoldersRequest;
 import static io.faro.transport.auth.Role.ADMIN;
 import static io.faro.transport.auth.Role.APPLICATION;
 import static io.faro.transport.auth.Role.CLIENT;
@@ -83,6 +84,9 @@ public final class Methods {
       Method.of(11, "add_disk", DiskRequest::parser, Empty::parser, ADMIN);
   public static final Method<Empty, Empty> FLUSH =
       Method.of(12, "flush", Empty::parser, Empty::parser, ADMIN);
+  public static final Method<RecordHoldersRequest, Empty> RECORD_HOLDERS =
+      Method.of(
+          40, "record_holders", RecordHoldersRequest::parser, Empty::parser, APPLICATION, CLUSTER);
   public static final Method<StandbyRequest, Empty> SET_STANDBY =
       Method.of(20, "set_standby", StandbyRequest::parser, Empty::parser, CLUSTER);
 

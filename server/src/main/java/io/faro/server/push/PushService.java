@@ -1,5 +1,9 @@
 package io.faro.server.push;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.RecordHoldersRequest;
+import io.faro.storage.GroupKey;
 import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
@@ -57,6 +61,7 @@ public final class PushService {
   private final PushAdmission admission;
   private final CreditTable credits;
   private final GrantCalculator grants = new GrantCalculator();
+  private final AtomicLong admittedSingleCopyBytes = new AtomicLong();
   private CompletableFuture<Void> idle = CompletableFuture.completedFuture(null);
   private int admittedPushCount;
 
@@ -92,7 +97,8 @@ public final class PushService {
   public PayloadReceiver admitPush(Call<PushRequest, PushResponse> call, int payloadLength) {
     PushRequest request = call.getRequest();
     Reservation reservation = credits.redeem(call.getSession().getId(), request.getCreditId());
-    startPush();
+    long singleCopyBytes = isSingleCopy(request) ? payloadLength : 0;
+    startPush(singleCopyBytes);
     try {
       applications.authorizeWrite(call, request.getApplicationId());
       if (!phase.acceptsPushes()) {
@@ -111,12 +117,12 @@ public final class PushService {
       if (reservation == null) {
         throw newNoCreditException(payloadLength);
       }
-      return new AdmittedPush(call, slices, reservation);
+      return new AdmittedPush(call, slices, reservation, singleCopyBytes);
     } catch (RuntimeException e) {
       if (reservation != null) {
         reservation.release();
       }
-      finishPush();
+      finishPush(singleCopyBytes);
       throw e;
     }
   }
@@ -173,6 +179,16 @@ public final class PushService {
         });
   }
 
+  public void recordHolders(Call<RecordHoldersRequest, Empty> call) {
+    RecordHoldersRequest request = call.getRequest();
+    applications.authorize(call, request.getApplicationId());
+    repair.recordHolders(
+        new GroupKey(request.getApplicationId(), ProtoConversions.fromProto(request.getPlacement())),
+        request.getHoldersList(),
+        /* overlapping= */ !ApplicationTable.isFromApplication(call));
+    call.respond(Empty.getDefaultInstance());
+  }
+
   /** Withdraws the credits and credit requests, after the phase has stopped accepting pushes. */
   public void revokeCredits() {
     admission.failAllWaiters(phase.newRejection());
@@ -207,10 +223,20 @@ public final class PushService {
     return admission.getReservedBytes();
   }
 
+  /** Returns the bytes of the admitted single-copy writes that are not stored yet. */
+  public long getAdmittedSingleCopyBytes() {
+    return admittedSingleCopyBytes.get();
+  }
+
   /** The store's reservations are those of appends in progress, which the admission counts too. */
   private long getFreeBytes() {
     StorageStatistics statistics = store.getStatistics();
     return statistics.availableBytes() + statistics.reservedBytes();
+  }
+
+  private static boolean isSingleCopy(PushRequest request) {
+    return request.getSync()
+        && request.getSlicesList().stream().anyMatch(slice -> !slice.getPlacement().getDiskDurability());
   }
 
   private static Kind getKind(PushRequest request) {
@@ -236,11 +262,13 @@ public final class PushService {
     response.setGrantBytes(grantBytes).setCongested(admissibleBytes <= 2L * pushBytes);
   }
 
-  private synchronized void startPush() {
+  private synchronized void startPush(long singleCopyBytes) {
+    admittedSingleCopyBytes.addAndGet(singleCopyBytes);
     admittedPushCount++;
   }
 
-  private void finishPush() {
+  private void finishPush(long singleCopyBytes) {
+    admittedSingleCopyBytes.addAndGet(-singleCopyBytes);
     CompletableFuture<Void> reachedIdle;
     synchronized (this) {
       if (--admittedPushCount > 0) {
@@ -267,7 +295,8 @@ public final class PushService {
       }
       GroupPlacement placement = ProtoConversions.fromProto(slice.getPlacement());
       boolean cached = cacheOwnership.get().isOwner(request.getApplicationId(), placement);
-      slices.add(new PayloadSlice(placement, slice.getByteCount(), cached));
+      List<Integer> peerIds = repair.listPeerIds(placement, slice, request.getSync());
+      slices.add(new PayloadSlice(placement, slice.getByteCount(), cached, peerIds));
       totalBytes += slice.getByteCount();
     }
     if (totalBytes != payloadLength) {
@@ -282,9 +311,11 @@ public final class PushService {
     private final long applicationId;
     private final List<PayloadSlice> slices;
     private final Reservation reservation;
+    private final long singleCopyBytes;
 
     AdmittedPush(
-        Call<PushRequest, PushResponse> call, List<PayloadSlice> slices, Reservation reservation) {
+        Call<PushRequest, PushResponse> call, List<PayloadSlice> slices, Reservation reservation, long singleCopyBytes) {
+      this.singleCopyBytes = singleCopyBytes;
       this.call = call;
       this.applicationId = call.getRequest().getApplicationId();
       this.slices = slices;
@@ -324,14 +355,14 @@ public final class PushService {
         call.fail(e);
       } finally {
         payload.release();
-        finishPush();
+        finishPush(singleCopyBytes);
       }
     }
 
     @Override
     public void onAborted() {
       reservation.release();
-      finishPush();
+      finishPush(singleCopyBytes);
     }
 
     private AppendResult appendPayload(ByteBuf payload) {
@@ -370,7 +401,7 @@ public final class PushService {
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
         PushSlice header = call.getRequest().getSlices(index);
-        long mapVersion = repair.recordAppend(applicationId, slice, singleCopy, header);
+        long mapVersion = repair.recordAppend(new GroupKey(applicationId, slice.placement()), header, call.getRequest().getSync(), outcome.peersChanged());
         response.setMapVersion(Math.max(mapVersion, response.getMapVersion()));
         int splitLevel =
             hotGroups.recordSlice(

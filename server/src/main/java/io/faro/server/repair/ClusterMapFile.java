@@ -1,140 +1,40 @@
 package io.faro.server.repair;
 
-import com.google.protobuf.ByteString;
-import io.faro.core.Checksums;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.Platform;
 import io.faro.storage.BlockStore;
-import io.faro.storage.DiskStatus;
-import io.faro.storage.DiskStatus.State;
 import io.faro.storage.file.FileAccess;
 import io.faro.transport.ProtoConversions;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * A cluster map that is saved in each working data directory. Its errors fail nothing.
- *
- * <p>The content is the CRC32C of the rest (4 bytes), a key that the reader must know (8) and a
- * MemberList.
- */
+/** A {@link KeyedFile} with a cluster map. */
 public final class ClusterMapFile {
-  private static final Logger LOG = LoggerFactory.getLogger(ClusterMapFile.class);
-  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES;
-  private static final int MAX_FILE_BYTES = 16 << 20;
-  private static final Set<State> WRITABLE_STATES = EnumSet.of(State.HEALTHY, State.FULL);
-  private static final Set<State> READABLE_STATES =
-      EnumSet.of(State.HEALTHY, State.FULL, State.FAILED, State.DRAINING);
-
-  private final FileAccess files;
-  private final BlockStore store;
-  private final String fileName;
-  private final boolean sync;
-  private final Executor executor;
+  private final KeyedFile file;
 
   /** With {@code sync}, a power loss leaves the previous or the new map. */
   public ClusterMapFile(
       Platform platform, FileAccess files, BlockStore store, String fileName, boolean sync) {
-    this.files = files;
-    this.store = store;
-    this.fileName = fileName;
-    this.sync = sync;
-    this.executor = platform.newBlockingExecutor(fileName, 1);
+    this.file = new KeyedFile(platform, files, store, fileName, sync);
   }
 
   /** Returns the newest map that was saved with {@code key}; the empty map for none, or for 0. */
   public CompletableFuture<ClusterMap> load(long key) {
-    List<Path> directories = key == 0 ? List.of() : listDirectories(READABLE_STATES);
-    return CompletableFuture.supplyAsync(
-        () ->
-            directories.stream()
-                .map(directory -> readMap(directory.resolve(fileName), key))
-                .max(Comparator.comparingLong(ClusterMap::getVersion))
-                .orElse(ClusterMap.EMPTY),
-        executor);
+    return file.load(
+        key,
+        ProtoConversions::decodeClusterMap,
+        maps -> maps.max(Comparator.comparingLong(ClusterMap::getVersion)).orElse(ClusterMap.EMPTY));
   }
 
   /** The result is whether any directory has taken {@code map}. */
   public CompletableFuture<Boolean> save(long key, ClusterMap map) {
-    List<Path> directories = listWritableDirectories();
-    return CompletableFuture.supplyAsync(
-        () -> {
-          ByteString memberList = ProtoConversions.encodeClusterMap(map);
-          ByteBuffer content = ByteBuffer.allocate(HEADER_BYTES + memberList.size());
-          memberList.copyTo(content.putInt(0).putLong(key));
-          content.putInt(0, computeChecksum(content)).flip();
-          boolean saved = false;
-          for (Path directory : directories) {
-            saved |= writeContent(directory, content.duplicate());
-          }
-          return saved;
-        },
-        executor);
+    return file.save(key, () -> ProtoConversions.encodeClusterMap(map));
   }
 
   /** Returns the directories to which {@link #save} would write. */
   public List<Path> listWritableDirectories() {
-    return listDirectories(WRITABLE_STATES);
-  }
-
-  private List<Path> listDirectories(Set<State> states) {
-    return store.listDisks().stream()
-        .filter(disk -> states.contains(disk.state()))
-        .map(DiskStatus::directory)
-        .toList();
-  }
-
-  private ClusterMap readMap(Path path, long key) {
-    try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.READ)) {
-      ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), MAX_FILE_BYTES));
-      file.read(content, 0);
-      if (content.capacity() >= HEADER_BYTES
-          && content.getInt(0) == computeChecksum(content)
-          && content.getLong(Integer.BYTES) == key) {
-        return ProtoConversions.decodeClusterMap(
-            ByteString.copyFrom(content.position(HEADER_BYTES)));
-      }
-    } catch (NoSuchFileException e) {
-      LOG.debug("{} does not exist", path);
-    } catch (IOException | IllegalArgumentException e) {
-      LOG.warn("Ignoring {}: {}", path, e.toString());
-    }
-    return ClusterMap.EMPTY;
-  }
-
-  private boolean writeContent(Path directory, ByteBuffer content) {
-    Path path = directory.resolve(sync ? fileName + ".tmp" : fileName);
-    try {
-      store.checkMounted(directory);
-      files.delete(path);
-      try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.WRITE)) {
-        file.write(content, 0);
-        if (sync) {
-          file.sync();
-        }
-      }
-      if (sync) {
-        files.rename(path, directory.resolve(fileName));
-        files.syncDirectory(directory);
-      }
-      return true;
-    } catch (IOException e) {
-      LOG.warn("Cannot write {}: {}", path, e.toString());
-      return false;
-    }
-  }
-
-  private static int computeChecksum(ByteBuffer content) {
-    return Checksums.computeCrc32c(content, Integer.BYTES, content.limit() - Integer.BYTES);
+    return file.listWritableDirectories();
   }
 }

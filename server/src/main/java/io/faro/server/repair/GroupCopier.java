@@ -1,5 +1,9 @@
 package io.faro.server.repair;
 
+import io.faro.transport.proto.Holder;
+import io.faro.storage.RepairTable.Pass;
+import java.util.TreeSet;
+import java.util.Set;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.ClusterMap;
@@ -30,12 +34,22 @@ final class GroupCopier {
   record Context(
       BlockStore store, PeerClient peers, CopyThrottle throttle, EventLoop loop, int batchBytes) {}
 
+  /**
+   * The outcome of a pass that has met its goal.
+   *
+   * @param peerIds the servers with the other copies, each of which has recorded this one
+   * @param listingComplete false if an unavailable disk may have hidden blocks
+   */
+  record Result(Set<Integer> peerIds, boolean listingComplete) {}
+
   private final Context context;
   private final StoredGroup group;
   private final Goal goal;
   private final boolean leaving;
   private final boolean requiresRegistration;
-  private PeerClient.MapHashes hashes;
+  private final boolean backlog;
+  private final Holder self;
+  private final Set<Integer> peerIds = new TreeSet<>();
   private ReadControl listing = ReadControl.SAFE_COPIES;
   private boolean listingIncomplete;
   private boolean scrubRequested;
@@ -52,30 +66,28 @@ final class GroupCopier {
    */
   GroupCopier(
       Context context,
-      StoredGroup group,
+      Pass pass,
       Goal goal,
       boolean leaving,
       boolean requiresRegistration,
-      PeerClient.MapHashes hashes) {
+      Holder self) {
     this.context = context;
-    this.group = group;
+    this.group = pass.getGroup();
+    this.backlog = pass.isBacklog();
     this.goal = goal;
     this.leaving = leaving;
     this.requiresRegistration = requiresRegistration;
-    this.hashes = hashes;
+    this.self = self;
   }
 
-  /**
-   * Completes when every readable block that the store had at the start meets the goal. The result
-   * is false if an unavailable disk may have hidden others.
-   */
-  CompletableFuture<Boolean> run() {
+  /** Completes when every readable block that the store had at the start meets the goal. */
+  CompletableFuture<Result> run() {
     return goal.copyCount() == 0
-        ? CompletableFuture.completedFuture(true)
+        ? CompletableFuture.completedFuture(new Result(Set.of(), true))
         : copyFrom(0)
             .thenCompose(ignored -> copyUnsafeBlocks())
             .thenRun(this::finishPass)
-            .thenApply(ignored -> !listingIncomplete);
+            .thenApply(ignored -> new Result(peerIds, !listingIncomplete));
   }
 
   /**
@@ -88,8 +100,12 @@ final class GroupCopier {
     }
     listingIncomplete = false;
     listing = ReadControl.SALVAGE;
-    hashes = new PeerClient.MapHashes(ClusterMap.UNMATCHED_TOPOLOGY_HASH, hashes.failureHash());
     return copyFrom(0);
+  }
+
+  /** Returns this server as the holder of the listed blocks. */
+  private Holder describeSelf(boolean requestsCheck) {
+    return requestsCheck && listing.salvage() ? self.toBuilder().setUntracked(true).build() : self;
   }
 
   private CompletableFuture<Void> copyFrom(long cursor) {
@@ -113,6 +129,7 @@ final class GroupCopier {
 
   /** No leader notices if the disks of a process that it has never seen are rolled back. */
   private void recordHolder(Member peer) {
+    peerIds.add(peer.serverId());
     if (requiresRegistration && !context.peers.isRegistered(peer)) {
       unregisteredHolder = peer;
     }
@@ -176,11 +193,20 @@ final class GroupCopier {
                     : CompletableFuture.completedFuture(pages))
         .thenComposeAsync(
             pages ->
-                (leaving
-                        ? context.peers.checkServing(peer)
-                        : CompletableFuture.<Void>completedFuture(null))
-                    .thenRun(() -> pages.forEach(page -> tracker.recordCopies(peer, page))),
+pages.isEmpty() ? CompletableFuture.completedFuture(null) : countCopies(peer, pages, tracker),
             context.loop);
+  }
+
+  /** The peer may not know of this server's copy, as if a writer gave up waiting for it. */
+  private CompletableFuture<Void> countCopies(Member peer, List<BlockIndex> pages, CopyTracker tracker) {
+    // A pass that a peer has requested requests none, or two failed disks would never finish.
+    return context.peers.recordHolder(peer, group, describeSelf(/* requestsCheck= */ backlog))
+        .thenCompose(ignored -> leaving ? context.peers.checkServing(peer) : CompletableFuture.completedFuture(null))
+        .thenRun(
+            () -> {
+              recordHolder(peer);
+              pages.forEach(page -> tracker.recordCopies(peer, page));
+            });
   }
 
   /** Returns the nonempty pages of the peer's copies that count and are still needed. */
@@ -193,13 +219,7 @@ final class GroupCopier {
             group,
             tracker.getIncompleteAttempts(),
             goal.sync(),
-            page -> {
-              BlockIndex neededCopies = tracker.filterIncomplete(page);
-              pages.add(neededCopies);
-              if (neededCopies.size() > 0) {
-                recordHolder(peer);
-              }
-            })
+            page -> pages.add(tracker.filterIncomplete(page)))
         .thenApplyAsync(
             ignored -> pages.stream().filter(page -> page.size() > 0).toList(), context.loop);
   }
@@ -280,7 +300,7 @@ final class GroupCopier {
     return context
         .throttle
         .acquire(byteCount)
-        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), hashes))
+        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), describeSelf(/* requestsCheck= */ true)))
         .thenApply(
             accepted -> {
               if (accepted) {

@@ -1,5 +1,8 @@
 package io.faro.server.repair;
 
+import io.faro.transport.proto.Holder;
+import io.faro.storage.RepairTable.Pass;
+import io.faro.server.repair.GroupCopier.Result;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
@@ -12,40 +15,40 @@ import java.util.concurrent.CompletableFuture;
 /** Tries the goals of one group, from the preferred targets to any. Confined to the repair loop. */
 final class GroupRepair {
   private final GroupCopier.Context context;
+  private final Pass pass;
   private final StoredGroup group;
-  private final ClusterMap map;
   private final Member self;
   private final boolean leaving;
   private final boolean flushFailed;
   private final boolean registered;
   private final Durability durability;
   private final List<Member> order;
-  private final List<Member> watched;
+  private final List<Member> leading;
 
   GroupRepair(
       GroupCopier.Context context,
-      StoredGroup group,
+      Pass pass,
       ClusterMap map,
       Member self,
       boolean leaving,
       boolean flushFailed,
       boolean registered) {
     this.context = context;
-    this.group = group;
-    this.map = map;
+    this.pass = pass;
+    this.group = pass.getGroup();
     this.self = self;
     this.leaving = leaving;
     this.flushFailed = flushFailed;
     this.registered = registered;
     this.durability = group.placement().durability();
-    this.order = CandidateOrder.compute(group.applicationId(), group.placement(), map);
-    this.watched = RepairPolicy.listWatched(order);
+    this.order = RepairPolicy.listCandidates(group.getKey(), map);
+    this.leading = RepairPolicy.listLeading(order);
   }
 
   /** Completes as {@link GroupCopier#run} does, when the readable blocks have their copies. */
-  CompletableFuture<Boolean> run() {
-    Goal goal = RepairPolicy.computeGoal(watched, self, durability, leaving);
-    Goal widestGoal = RepairPolicy.computeWidestGoal(watched, self, durability, leaving);
+  CompletableFuture<Result> run() {
+    Goal goal = RepairPolicy.computeGoal(leading, self, durability, leaving);
+    Goal widestGoal = RepairPolicy.computeWidestGoal(leading, self, durability, leaving);
     return copyGroup(goal)
         .exceptionallyComposeAsync(
             failure ->
@@ -57,44 +60,34 @@ final class GroupRepair {
             failure ->
                 flushFailed
                     ? copyGroup(RepairPolicy.computeSavedGoal(order, self))
-                    : addInterimCopy(widestGoal)
-                        .exceptionally(interimFailure -> false)
-                        .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
+                    : addInterimCopy(widestGoal).thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
             context.loop());
   }
 
-  /** The other goals accept any watched candidate for a first copy. */
-  private CompletableFuture<Boolean> addInterimCopy(Goal missedGoal) {
+  /** The other goals accept any leading candidate for a first copy. */
+  private CompletableFuture<?> addInterimCopy(Goal missedGoal) {
     Goal goal = RepairPolicy.computeInterimGoal(order, self);
     return missedGoal.copyCount() != 1
             || missedGoal.sync()
             || missedGoal.peers().containsAll(goal.peers())
-        ? CompletableFuture.completedFuture(false)
-        : copyGroup(goal);
+        ? CompletableFuture.completedFuture(null)
+        : copyGroup(goal).exceptionally(failure -> null);
   }
 
-  private CompletableFuture<Boolean> copyGroup(Goal goal) {
-    // The loss of a process that is no member, or unregistered, starts no repair, so the receivers
-    // must check.
-    int topologyHash =
-        !registered
-                || map.findMember(self.serverId()) == null
-                || RepairPolicy.countsTemporaryCandidate(watched, self, goal)
-            ? ClusterMap.UNMATCHED_TOPOLOGY_HASH
-            : map.getTopologyHash();
+  private CompletableFuture<Result> copyGroup(Goal goal) {
+    // No map records the loss of a process that has not registered.
+    Holder holder =
+        Holder.newBuilder()
+            .setServerId(self.serverId())
+            .setRepairEpoch(self.repairEpoch())
+            .setUntracked(!registered)
+            .build();
     // A last copy cannot be repaired anyway. A failed flush must not wait for a leader, and the
     // start that follows it has every group checked.
     boolean requiresRegistration = !goal.sync() && !flushFailed;
     return goal.copyCount() > 0 && goal.peers().isEmpty()
         ? CompletableFuture.failedFuture(
             new IllegalArgumentException("no live server in another domain"))
-        : new GroupCopier(
-                context,
-                group,
-                goal,
-                leaving,
-                requiresRegistration,
-                new PeerClient.MapHashes(topologyHash, map.getFailureHash()))
-            .run();
+        : new GroupCopier(context, pass, goal, leaving, requiresRegistration, holder).run();
   }
 }

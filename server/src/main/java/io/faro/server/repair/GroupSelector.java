@@ -1,5 +1,9 @@
 package io.faro.server.repair;
 
+import java.util.ArrayList;
+import io.faro.storage.GroupKey;
+import io.faro.storage.RepairTable.Pass;
+import io.faro.server.repair.RepairPolicy.PeerPosition;
 import io.faro.core.Durability;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.ClusterMap;
@@ -50,6 +54,27 @@ final class GroupSelector {
     mayHaveListedLastCopy = table.getTotals().mayHaveLastCopy();
   }
 
+  /** Ends {@code pass}, which has met its goal under {@code passMap}. */
+  void finishPass(Pass pass, GroupCopier.Result result, ClusterMap passMap, int serverId) {
+    GroupKey key = pass.getGroup().getKey();
+    List<Integer> peerIds = new ArrayList<>(result.peerIds());
+    if (peerIds.stream()
+        .anyMatch(id -> RepairPolicy.classifyPeer(key, serverId, id, passMap) != PeerPosition.VALID)) {
+      peerIds.add(RepairTable.UNKNOWN_PEER_ID);
+    }
+    // The changes since then have not found the group under these peers.
+    if (accountedMap != null && accountedMap.getVersion() != passMap.getVersion()) {
+      MapChange change = new MapChange(passMap, accountedMap);
+      if (peerIds.removeAll(change.getIdsWithDataLoss())) {
+        table.markGroup(key, Cause.LOSS);
+      } else if (change.hasTopologyChanged()
+          || (!change.isEmpty() && peerIds.contains(RepairTable.UNKNOWN_PEER_ID))) {
+        table.markGroup(key, Cause.MISPLACEMENT);
+      }
+    }
+    pass.finish(peerIds, result.listingComplete());
+  }
+
   void markAllGroups(Cause cause) {
     markGroups(group -> cause);
   }
@@ -79,12 +104,39 @@ final class GroupSelector {
     if (change.isEmpty()) {
       return;
     }
-    markGroups(group -> hasOtherCopy(group) ? change.findCause(group, serverId) : null);
+    for (int lostId : change.getIdsWithDataLoss()) {
+      flushShuffles(table.markGroupsOfLostPeer(lostId));
+    }
+    if (change.getIdsWithDataLoss().contains(serverId)) {
+      markGroups(group -> hasOtherCopy(group) ? Cause.OWN_LOSS : null);
+    }
+    if (change.hasTopologyChanged()) {
+      markGroups(group -> removeMisplacedPeers(group, map, serverId) ? Cause.MISPLACEMENT : null);
+    }
+    if (table.hasUnknownPeers()) {
+      markGroups(
+          group ->
+              hasOtherCopy(group) && group.peerIds().contains(RepairTable.UNKNOWN_PEER_ID)
+                  ? change.findCause(group, serverId)
+                  : null);
+    }
     boolean lossElsewhere = change.hasLossElsewhere(serverId);
     mayHaveUnlistedLastCopy |= hasUnlistedBlocks && lossElsewhere;
     if (lossElsewhere || RepairPolicy.hasDeadPeer(map, serverId)) {
       table.recordLossElsewhere();
     }
+  }
+
+  private boolean removeMisplacedPeers(StoredGroup group, ClusterMap map, int serverId) {
+    boolean removed = false;
+    for (int peerId : group.peerIds()) {
+      if (peerId != RepairTable.UNKNOWN_PEER_ID
+          && RepairPolicy.classifyPeer(group.getKey(), serverId, peerId, map) != PeerPosition.VALID) {
+        table.removePeer(group.getKey(), peerId);
+        removed = true;
+      }
+    }
+    return removed;
   }
 
   /** The copy that a leaving server has made of a group with disk durability can be lost too. */
@@ -107,7 +159,11 @@ final class GroupSelector {
         shufflesWithLoss.add(group.getShuffle());
       }
     }
-    // The remaining copy is safe from a second crash as soon as it is on disk.
-    shufflesWithLoss.forEach(store::flush);
+    flushShuffles(shufflesWithLoss);
+  }
+
+  /** The remaining copy is safe from a second crash as soon as it is on disk. */
+  private void flushShuffles(Set<ShuffleKey> shuffles) {
+    shuffles.forEach(store::flush);
   }
 }

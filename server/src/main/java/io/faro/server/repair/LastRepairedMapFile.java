@@ -7,17 +7,19 @@ import io.faro.storage.file.FileAccess;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries over a planned restart the cluster map under which every group was fully replicated. The
+ * Carries over a planned restart the cluster map under which every group was fully replicated, and the groups' peers. The
  * next incarnation compares it with the current map to find the losses that it missed. Without the
  * file it checks every group, so the file is not synced.
  */
 public final class LastRepairedMapFile {
   private final BlockStore store;
   private final ClusterMapFile file;
+  private final PeerFile peerFile;
 
   public LastRepairedMapFile(Platform platform, FileAccess files, BlockStore store) {
     this.store = store;
     this.file = new ClusterMapFile(platform, files, store, "cluster-map", /* sync= */ false);
+    this.peerFile = new PeerFile(platform, files, store);
   }
 
   /**
@@ -25,11 +27,11 @@ public final class LastRepairedMapFile {
    * blocks of that stop, the registration raises this server's repair epoch beyond the map.
    */
   public CompletableFuture<ClusterMap> load() {
-    return file.load(store.getRecoveryResult().stoppedIncarnation());
+    return file.load(store.getRecoveryResult().stoppedIncarnation()).thenCombine(peerFile.load(), (map, restored) -> map);
   }
 
   /** Replaces the saved map. The empty map makes the next incarnation check every group. */
   public CompletableFuture<Void> save(long stopToken, ClusterMap map) {
-    return file.save(stopToken, map).thenAccept(saved -> {});
+    return CompletableFuture.allOf(file.save(stopToken, map), peerFile.save(stopToken));
   }
 }

@@ -1,5 +1,6 @@
 package io.faro.server.repair;
 
+import java.util.TreeSet;
 import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class MapChange {
   private final ClusterMap previousMap;
   private final ClusterMap currentMap;
-  private final Set<Integer> idsWithDataLoss = new HashSet<>();
+  private final Set<Integer> idsWithDataLoss = new TreeSet<>();
 
   /** The servers whose rack or domain has changed. */
   private final Set<Integer> relocatedIds = new HashSet<>();
@@ -50,16 +51,29 @@ final class MapChange {
     return !liveSetChanged && idsWithDataLoss.isEmpty() && relocatedIds.isEmpty();
   }
 
+  /** Returns the servers that may have lost blocks. */
+  Set<Integer> getIdsWithDataLoss() {
+    return idsWithDataLoss;
+  }
+
+  /** Returns whether candidate orders, or the independence of servers, may have changed. */
+  boolean hasTopologyChanged() {
+    return previousMap.getTopologyHash() != currentMap.getTopologyHash();
+  }
+
   /** Returns whether a server other than {@code holderId} may have lost blocks. */
   boolean hasLossElsewhere(int holderId) {
     return idsWithDataLoss.stream().anyMatch(serverId -> serverId != holderId);
   }
 
-  /** Returns why the server {@code holderId} must check {@code group}, or null if it need not. */
+  /**
+   * Returns why the server {@code holderId} must check {@code group} if any leading candidate may be
+   * its peer, or null if it need not.
+   */
   @Nullable Cause findCause(StoredGroup group, int holderId) {
     // A removed server is only in the previous list, and a new one only in the current list.
-    List<Member> previous = listWatched(group, previousMap);
-    List<Member> current = listWatched(group, currentMap);
+    List<Member> previous = listLeading(group, previousMap);
+    List<Member> current = listLeading(group, currentMap);
     if (streamServerIds(previous, current)
         .anyMatch(serverId -> serverId != holderId && idsWithDataLoss.contains(serverId))) {
       return Cause.LOSS;
@@ -85,8 +99,8 @@ final class MapChange {
     return Stream.concat(previous.stream(), current.stream()).map(Member::serverId);
   }
 
-  static List<Member> listWatched(StoredGroup group, ClusterMap map) {
-    return RepairPolicy.listWatched(
-        CandidateOrder.compute(group.applicationId(), group.placement(), map));
+  private static List<Member> listLeading(StoredGroup group, ClusterMap map) {
+    return RepairPolicy.listLeading(
+        RepairPolicy.listCandidates(group.getKey(), map));
   }
 }

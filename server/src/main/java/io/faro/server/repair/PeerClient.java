@@ -1,5 +1,9 @@
 package io.faro.server.repair;
 
+import io.faro.core.placement.ClusterMap;
+import io.faro.core.FeatureLevel;
+import io.faro.transport.proto.RecordHoldersRequest;
+import io.faro.transport.proto.Holder;
 import com.google.protobuf.ByteString;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
@@ -34,9 +38,6 @@ final class PeerClient implements AutoCloseable {
 
   /** Without it, every group would wait for its own connection timeout. */
   private static final Duration RECONNECT_DELAY = Duration.ofSeconds(2);
-
-  /** The {@code topology_hash} and {@code failure_hash} of a push. */
-  record MapHashes(int topologyHash, int failureHash) {}
 
   private final EventLoop loop;
   private final ConnectionPool pool;
@@ -88,6 +89,23 @@ final class PeerClient implements AutoCloseable {
         .thenAcceptAsync(ignored -> {}, loop);
   }
 
+  /** Makes {@code peer} record {@code self} as a holder. One of 0.2.1 watches all candidates. */
+  CompletableFuture<Void> recordHolder(Member peer, StoredGroup group, Holder self) {
+    RecordHoldersRequest request =
+        RecordHoldersRequest.newBuilder()
+            .setApplicationId(group.applicationId())
+            .setPlacement(ProtoConversions.toProto(group.placement()))
+            .addHolders(self)
+            .build();
+    return connectToPeer(peer)
+        .thenCompose(
+            connection ->
+                connection.getFeatureLevel().isAtLeast(FeatureLevel.V0_3_0)
+                    ? connection.call(Methods.RECORD_HOLDERS, request, REQUEST_TIMEOUT)
+                    : CompletableFuture.completedFuture(Empty.getDefaultInstance()))
+        .thenAcceptAsync(ignored -> {}, loop);
+  }
+
   /** Fails unless {@code peer} takes writes, and so will flush what it holds before it stops. */
   CompletableFuture<Void> checkServing(Member peer) {
     return connectToPeer(peer)
@@ -108,7 +126,7 @@ final class PeerClient implements AutoCloseable {
    * result is false, and no block is stored, if the peer has deleted one of their attempts.
    */
   CompletableFuture<Boolean> push(
-      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, MapHashes hashes) {
+      Member peer, StoredGroup group, ByteBuf blocks, boolean sync, Holder self) {
     CreditRequest creditRequest =
         CreditRequest.newBuilder()
             .setApplicationId(group.applicationId())
@@ -122,8 +140,8 @@ final class PeerClient implements AutoCloseable {
             .addSlices(
                 PushSlice.newBuilder()
                     .setPlacement(ProtoConversions.toProto(group.placement()))
-                    .setTopologyHash(sync ? 0 : hashes.topologyHash)
-                    .setFailureHash(hashes.failureHash)
+                    .addHolders(self)
+                    .setTopologyHash(sync ? 0 : ClusterMap.UNMATCHED_TOPOLOGY_HASH)
                     .setByteCount(blocks.readableBytes()));
     return connectToPeer(peer)
         .thenCompose(

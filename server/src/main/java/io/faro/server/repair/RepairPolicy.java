@@ -1,5 +1,7 @@
 package io.faro.server.repair;
 
+import io.faro.core.placement.CandidateOrder;
+import io.faro.storage.GroupKey;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
 import io.faro.core.placement.ClusterMap;
@@ -11,17 +13,23 @@ import java.util.stream.Stream;
 /**
  * Decides where the copies of a group belong.
  *
- * <p>A server does not know which peer has the other copy of a block. Copies therefore count only
- * on the {@linkplain #listWatched watched} candidates of the group, and every holder checks the
- * group when one of those loses blocks or ceases to be watched, or when a push does not state that
- * the other copy is on one of them.
+ * <p>Copies count only on the {@linkplain #listLeading leading} candidates of the group, where
+ * readers search for them. This class alone derives servers from the candidate order.
  */
 final class RepairPolicy {
   static final int TARGET_COUNT = CandidateDepths.REPAIR_TARGETS;
-  static final int WATCHED_COUNT = CandidateDepths.WATCHED;
+  static final int LEADING_COUNT = CandidateDepths.WATCHED;
 
   /** Bounds the requests of a pass when a large fleet has no room. */
-  private static final int MAX_INTERIM_TARGETS = 3 * WATCHED_COUNT;
+  private static final int MAX_INTERIM_TARGETS = 3 * LEADING_COUNT;
+
+  /** Whether the copy on a recorded peer counts, unless that server has failed. */
+  enum PeerPosition {
+    VALID,
+    /** It counts only while some other servers are not live. */
+    PROVISIONAL,
+    MISPLACED
+  }
 
   /** What separates the two copies of a block. */
   enum Separation implements BiPredicate<Member, Member> {
@@ -57,7 +65,11 @@ final class RepairPolicy {
 
   private RepairPolicy() {}
 
-  static List<Member> listWatched(List<Member> order) {
+  static List<Member> listCandidates(GroupKey group, ClusterMap map) {
+    return CandidateOrder.compute(group.applicationId(), group.placement(), map);
+  }
+
+  static List<Member> listLeading(List<Member> order) {
     return List.copyOf(order.subList(0, CandidateDepths.countWatched(order, RepairPolicy::isLive)));
   }
 
@@ -79,19 +91,19 @@ final class RepairPolicy {
    * @param leaving whether the copies of {@code self} are about to disappear
    */
   static Goal computeGoal(
-      List<Member> watched, Member self, Durability durability, boolean leaving) {
-    return computeGoal(watched, self, durability, leaving, TARGET_COUNT);
+      List<Member> leading, Member self, Durability durability, boolean leaving) {
+    return computeGoal(leading, self, durability, leaving, TARGET_COUNT);
   }
 
-  /** As {@link #computeGoal}, with every watched candidate, for when the first ones refuse. */
+  /** As {@link #computeGoal}, with every leading candidate, for when the first ones refuse. */
   static Goal computeWidestGoal(
-      List<Member> watched, Member self, Durability durability, boolean leaving) {
-    return computeGoal(watched, self, durability, leaving, watched.size());
+      List<Member> leading, Member self, Durability durability, boolean leaving) {
+    return computeGoal(leading, self, durability, leaving, leading.size());
   }
 
   /**
    * Returns a second copy in any other domain. It protects a block from one more failure while the
-   * watched candidates, or those of the other racks, refuse it. It does not end the repair.
+   * leading candidates, or those of the other racks, refuse it. It does not end the repair.
    */
   static Goal computeInterimGoal(List<Member> order, Member self) {
     List<Member> peers =
@@ -116,16 +128,16 @@ final class RepairPolicy {
   }
 
   private static Goal computeGoal(
-      List<Member> watched, Member self, Durability durability, boolean leaving, int targetCount) {
+      List<Member> leading, Member self, Durability durability, boolean leaving, int targetCount) {
     List<Member> peers =
-        watched.stream()
+        leading.stream()
             .filter(member -> isLive(member) && member.serverId() != self.serverId())
             .toList();
     if (durability == Durability.DISK) {
       return new Goal(limitTargets(peers, targetCount), leaving ? 1 : 0, true, Separation.DOMAIN);
     }
-    boolean ownCopyCounts = !leaving && containsServer(watched, self.serverId());
-    Separation separation = selectSeparation(ownCopyCounts ? watched : peers);
+    boolean ownCopyCounts = !leaving && containsServer(leading, self.serverId());
+    Separation separation = selectSeparation(ownCopyCounts ? leading : peers);
     List<Member> partners = separation.listPartners(self, peers);
     List<Member> pairedPeers = separation.listPaired(peers);
     if (ownCopyCounts && (!partners.isEmpty() || pairedPeers.isEmpty())) {
@@ -146,14 +158,26 @@ final class RepairPolicy {
         separation);
   }
 
-  /**
-   * Returns whether {@code goal} may count a copy on a server that is watched only while others are
-   * not live. The receiver of the other copy may already know that they have returned.
-   */
-  static boolean countsTemporaryCandidate(List<Member> watched, Member self, Goal goal) {
-    return watched.stream()
-        .skip(CandidateDepths.countWatched(watched, member -> true))
-        .anyMatch(member -> member.equals(self) || goal.peers().contains(member));
+  /** Classifies a peer of the holder {@code serverId}. For a primary it computes no order. */
+  static PeerPosition classifyPeer(GroupKey group, int serverId, int peerId, ClusterMap map) {
+    Member self = map.findMember(serverId);
+    Member peer = map.findMember(peerId);
+    if (self == null || peer == null) {
+      return PeerPosition.MISPLACED;
+    }
+    // A peer that is leaving makes two other copies, and its removal then starts a check.
+    boolean independent = peer.isIndependentOf(self) || !isLive(peer);
+    if (independent && group.placement().pinnedServerIds().contains(peerId)) {
+      return PeerPosition.VALID;
+    }
+    List<Member> leading = listLeading(listCandidates(group, map));
+    int index = leading.indexOf(peer);
+    if (index < 0 || !(independent || selectSeparation(leading).test(self, peer))) {
+      return PeerPosition.MISPLACED;
+    }
+    return independent && index < CandidateDepths.countWatched(leading, member -> true)
+        ? PeerPosition.VALID
+        : PeerPosition.PROVISIONAL;
   }
 
   static boolean isLive(Member member) {

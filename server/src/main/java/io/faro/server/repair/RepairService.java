@@ -1,5 +1,8 @@
 package io.faro.server.repair;
 
+import io.faro.core.placement.GroupPlacement;
+import java.util.List;
+import io.faro.transport.proto.Holder;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Restores the copies of this server's blocks after a loss elsewhere, and copies all of them away
  * for a decommission or a failed flush. Thread-safe; the work runs on a loop of its own, so that
- * comparing large indexes delays no heartbeat. See journal/repair.md.
+ * comparing large indexes delays no heartbeat. See journal/repair-peers.md.
  */
 public final class RepairService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RepairService.class);
@@ -89,11 +92,12 @@ public final class RepairService implements AutoCloseable {
   private final EventLoop loop;
   private final GroupCopier.Context context;
   private final GroupSelector selector;
+  private final PeerRecorder recorder;
   private final Counters counters;
   private final Runnable onSettled;
   private final AtomicBoolean tickScheduled = new AtomicBoolean();
   private volatile Scope scope;
-  private volatile int serverId;
+  private int serverId;
   private volatile boolean leaving;
   private volatile ClusterMap clusterMap = ClusterMap.EMPTY;
   private volatile boolean registered;
@@ -127,6 +131,7 @@ public final class RepairService implements AutoCloseable {
     this.loop = platform.newEventLoop("repair");
     this.table = store.getRepairTable();
     this.selector = new GroupSelector(store, accountedMap);
+    this.recorder = new PeerRecorder(table);
     this.counters = counters;
     this.onSettled = onSettled;
     this.scope =
@@ -144,9 +149,9 @@ public final class RepairService implements AutoCloseable {
   }
 
   public void updateClusterMap(ClusterMap map, int ownServerId) {
+    recorder.setClusterMap(map, ownServerId);
     loop.execute(
         () -> {
-          // Set before the scan, which thus includes every append that matched the previous map.
           clusterMap = map;
           serverId = ownServerId;
           updateGroups();
@@ -199,29 +204,49 @@ public final class RepairService implements AutoCloseable {
         });
   }
 
+  /** Returns the peers that the store must record with the slice that {@code header} describes. */
+  public List<Integer> listPeerIds(GroupPlacement placement, PushSlice header, boolean sync) {
+    return recorder.listPeerIds(placement, header, sync);
+  }
+
   /**
    * Notes a stored slice. It is cheap for the usual slice, which needs no further copy.
    *
-   * @param header the slice as the sender described it
-   * @return the version of this server's cluster map if the sender's may be another; otherwise 0
+   * @return the version of this server's cluster map if the sender's may be older; otherwise 0
    */
-  public long recordAppend(
-      long applicationId, PayloadSlice slice, boolean singleCopy, PushSlice header) {
-    ClusterMap map = clusterMap;
-    boolean misplaced =
-        slice.placement().durability() == Durability.REPLICATED && !matchesHashes(header, map);
-    if (misplaced || leaving) {
-      boolean mayBeLast =
-          RepairPolicy.hasDeadPeer(map, serverId)
-              || (misplaced && mayBeOnFormerMember(applicationId, header, map));
-      table.markGroup(
-          new GroupKey(applicationId, slice.placement()),
-          mayBeLast ? Cause.LAST_COPY_APPEND : Cause.APPEND);
+  public long recordAppend(GroupKey group, PushSlice header, boolean sync, boolean peersChanged) {
+    boolean replicated = group.placement().durability() == Durability.REPLICATED;
+    boolean rejected = replicated && !sync && !recorder.verifyAppend(group, header, peersChanged);
+    if (leaving) {
+      recorder.markAppend(group, /* mayBeLost= */ false);
     }
-    if (misplaced || leaving || singleCopy) {
+    if (rejected || leaving || (replicated && sync)) {
       scheduleTick();
     }
-    return misplaced ? map.getVersion() : 0;
+    return rejected ? clusterMap.getVersion() : 0;
+  }
+
+  /** As {@link PeerRecorder#recordHolders}. */
+  public void recordHolders(GroupKey group, List<Holder> holders, boolean overlapping) {
+    if (group.placement().durability() == Durability.REPLICATED
+        && !recorder.recordHolders(group, holders, overlapping)) {
+      scheduleTick();
+    }
+  }
+
+  /**
+   * Ends all changes of the groups' peers. The result is a map under which every group has its
+   * copies on those peers, or the empty map if there is none.
+   */
+  public CompletableFuture<ClusterMap> stop() {
+    recorder.stop();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          closed = true;
+          Progress progress = getProgress();
+          return progress.getUnderReplicatedBytes() > 0 ? ClusterMap.EMPTY : progress.clusterMap;
+        },
+        loop);
   }
 
   public Progress getProgress() {
@@ -242,26 +267,6 @@ public final class RepairService implements AutoCloseable {
   public void close() {
     context.peers().close();
     loop.execute(() -> closed = true);
-  }
-
-  /** Returns whether this server would notice the loss of the slice's other copy. */
-  private static boolean matchesHashes(PushSlice header, ClusterMap map) {
-    return header.getTopologyHash() == 0
-        || (header.getTopologyHash() == map.getTopologyHash()
-            && header.getFailureHash() == map.getFailureHash());
-  }
-
-  /**
-   * Returns whether the sender's map may list a removed or replaced process. Only a removal changes
-   * the topology hash.
-   */
-  private static boolean mayBeOnFormerMember(long applicationId, PushSlice header, ClusterMap map) {
-    return map.getFormerMembers().stream()
-        .anyMatch(
-            former ->
-                applicationId < former.nextApplicationId()
-                    && (header.getTopologyHash() != map.getTopologyHash()
-                        || map.findMember(former.member().serverId()) != null));
   }
 
   private @Nullable Member findSelf() {
@@ -321,20 +326,17 @@ public final class RepairService implements AutoCloseable {
       }
       runningPassCount++;
       counters.add(Counter.CHECKED_GROUPS, 1);
-      new GroupRepair(context, pass.getGroup(), clusterMap, self, leaving, evacuating, registered)
+      ClusterMap map = clusterMap;
+      new GroupRepair(context, pass, map, self, leaving, evacuating, registered)
           .run()
-          .whenCompleteAsync(
-              (listingComplete, failure) ->
-                  finishPass(pass, Boolean.TRUE.equals(listingComplete), failure),
-              loop);
+          .thenAcceptAsync(result -> selector.finishPass(pass, result, map, self.serverId()), loop)
+          .whenCompleteAsync((ignored, failure) -> endPass(pass, failure), loop);
     }
   }
 
-  private void finishPass(Pass pass, boolean listingComplete, @Nullable Throwable failure) {
+  private void endPass(Pass pass, @Nullable Throwable failure) {
     runningPassCount--;
-    if (failure == null) {
-      pass.finish(listingComplete);
-    } else {
+    if (failure != null) {
       pass.fail();
       logFailure(pass.getGroup(), failure);
       scheduleRetry();

@@ -1,5 +1,6 @@
 package io.faro.server.repair;
 
+import io.faro.server.repair.RepairPolicy.PeerPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Address;
@@ -24,16 +25,16 @@ class RepairPolicyTest {
       CandidateOrder.compute(GROUP.applicationId(), GROUP.placement(), MAP);
 
   @Test
-  void checksAGroupOnlyForALossOnAWatchedCandidate() {
-    int unwatchedId = ORDER.get(RepairPolicy.WATCHED_COUNT).serverId();
-    int watchedId = ORDER.get(RepairPolicy.WATCHED_COUNT - 1).serverId();
+  void checksAGroupWithUnknownPeersOnlyForALossOnALeadingCandidate() {
+    int distantId = ORDER.get(RepairPolicy.LEADING_COUNT).serverId();
+    int leadingId = ORDER.get(RepairPolicy.LEADING_COUNT - 1).serverId();
 
-    assertThat(new MapChange(MAP, newMap(unwatchedId)).findCause(GROUP, 1)).isNull();
-    assertThat(new MapChange(MAP, newMap(watchedId)).findCause(GROUP, 1)).isEqualTo(Cause.LOSS);
+    assertThat(new MapChange(MAP, newMap(distantId)).findCause(GROUP, 1)).isNull();
+    assertThat(new MapChange(MAP, newMap(leadingId)).findCause(GROUP, 1)).isEqualTo(Cause.LOSS);
   }
 
   @Test
-  void checksAGroupWhenAJoinDisplacesAWatchedCandidate() {
+  void checksAGroupWhenAJoinDisplacesALeadingCandidate() {
     List<Member> members = new ArrayList<>(MAP.getMembers());
     members.remove(ORDER.get(5));
 
@@ -43,21 +44,16 @@ class RepairPolicyTest {
   }
 
   @Test
-  void holderThatIsWatchedOnlyWhileAnotherIsDeadIsTemporary() {
-    List<Member> order = new ArrayList<>(ORDER);
-    Member first = order.get(0);
-    order.set(
-        0, new Member(first.serverId(), first.address(), first.domain(), Member.Status.DEAD, 0));
-    List<Member> watched = RepairPolicy.listWatched(order);
+  void peerThatLeadsOnlyWhileAnotherServerIsDeadIsProvisional() {
+    int holderId = ORDER.get(1).serverId();
+    Member first = ORDER.get(0);
+    List<Member> members = new ArrayList<>(MAP.getMembers());
+    members.set(0, new Member(1, first.address(), first.domain(), Member.Status.DEAD, 0));
+    ClusterMap map = new ClusterMap(2, members);
 
-    assertThat(watched)
-        .filteredOn(
-            self ->
-                RepairPolicy.countsTemporaryCandidate(
-                    watched,
-                    self,
-                    RepairPolicy.computeGoal(watched, self, Durability.REPLICATED, false)))
-        .containsExactly(ORDER.get(RepairPolicy.WATCHED_COUNT));
+    assertThat(ORDER.subList(RepairPolicy.LEADING_COUNT - 1, RepairPolicy.LEADING_COUNT + 2))
+        .map(peer -> RepairPolicy.classifyPeer(GROUP.getKey(), holderId, peer.serverId(), map))
+        .containsExactly(PeerPosition.VALID, PeerPosition.PROVISIONAL, PeerPosition.MISPLACED);
   }
 
   @Test
@@ -73,12 +69,12 @@ class RepairPolicyTest {
   }
 
   @Test
-  void unwatchedHolderNeedsTwoCopiesOnWatchedCandidates() {
+  void distantHolderNeedsTwoCopiesOnLeadingCandidates() {
     Member self = ORDER.get(50);
 
     Goal goal =
         RepairPolicy.computeGoal(
-            RepairPolicy.listWatched(ORDER), self, Durability.REPLICATED, false);
+            RepairPolicy.listLeading(ORDER), self, Durability.REPLICATED, false);
 
     assertThat(goal)
         .isEqualTo(
@@ -103,7 +99,7 @@ class RepairPolicyTest {
   private static StoredGroup newGroup(long version) {
     GroupPlacement placement =
         new GroupPlacement(0, 0, 4, 0, 0, List.of(1, 2, 3), Durability.REPLICATED);
-    return new StoredGroup(7, placement, 1000, false, version);
+    return new StoredGroup(7, placement, 1000, false, version, List.of());
   }
 
   /** Returns 100 servers in 20 domains, of which {@code crashedIds} have lost blocks. */

@@ -38,6 +38,7 @@ public final class Catalog {
   private final NavigableMap<Long, ApplicationEntry> applications = new TreeMap<>();
   private final HeapBudget heapBudget;
   private final CatalogRepairTable repairTable;
+  private final PeerIndex peerIndex;
   private long nextRunId = 1;
   private long version;
   private long storedBytes;
@@ -48,7 +49,8 @@ public final class Catalog {
     this.context = context;
     this.deletionHandler = deletionHandler;
     this.heapBudget = new HeapBudget(context.settings.metadataBytes());
-    this.repairTable = new CatalogRepairTable(context.lock, this);
+    this.peerIndex = new PeerIndex(heapBudget);
+    this.repairTable = new CatalogRepairTable(context.lock, this, peerIndex);
   }
 
   /** Needs no lock. */
@@ -131,6 +133,11 @@ public final class Catalog {
       group.singleCopyVersion = version;
       repairTable.markGroup(group, RepairTable.Cause.LAST_COPY_APPEND);
     }
+  }
+
+  /** Returns whether {@code group} lacked any of {@code peerIds}. */
+  public boolean addPeers(Group group, List<Integer> peerIds) {
+    return peerIndex.addPeers(group, peerIds);
   }
 
   /** A run with blocks on both sides of the watermark stays, and reads filter it. */
@@ -257,6 +264,7 @@ public final class Catalog {
       if (group.getRuns().isEmpty()) {
         groups.remove();
         groupCount--;
+        peerIndex.removeGroup(group);
         heapBudget.charge(shuffle.application, -HeapBudget.GROUP_BYTES);
       }
     }

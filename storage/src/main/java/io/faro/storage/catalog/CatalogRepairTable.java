@@ -1,5 +1,10 @@
 package io.faro.storage.catalog;
 
+import io.faro.core.ShuffleKey;
+import java.util.stream.Stream;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.List;
 import io.faro.core.Durability;
 import io.faro.storage.GroupKey;
 import io.faro.storage.RepairTable;
@@ -22,6 +27,7 @@ final class CatalogRepairTable implements RepairTable {
 
   private final StoreLock lock;
   private final Catalog catalog;
+  private final PeerIndex peers;
 
   /** These three have the {@link Group#queued} groups. Deleted ones stay until their turn. */
   private final Deque<Group> appendedGroups = new ArrayDeque<>();
@@ -35,20 +41,62 @@ final class CatalogRepairTable implements RepairTable {
   private long lastCopyBytes;
   private long untrackedCopyBytes;
 
-  CatalogRepairTable(StoreLock lock, Catalog catalog) {
+  CatalogRepairTable(StoreLock lock, Catalog catalog, PeerIndex peers) {
     this.lock = lock;
     this.catalog = catalog;
+    this.peers = peers;
+  }
+
+  @Override
+  public void addPeers(GroupKey key, List<Integer> peerIds) {
+    updateIfStored(
+        key,
+        group -> {
+          // A running pass must not take the peers for resolved.
+          catalog.markModified(group, /* singleCopy= */ false);
+          peers.addPeers(group, peerIds);
+        });
+  }
+
+  @Override
+  public void removePeer(GroupKey key, int peerId) {
+    updateIfStored(key, group -> peers.removePeer(group, peerId));
+  }
+
+  @Override
+  public Set<ShuffleKey> markGroupsOfLostPeer(int peerId) {
+    Set<ShuffleKey> shuffles = new LinkedHashSet<>();
+    for (Group group : lock.call(() -> peers.takeGroups(peerId))) {
+      lock.run(
+          () -> {
+            peers.removePeer(group, peerId);
+            markGroup(group, Cause.LOSS);
+          });
+      shuffles.add(group.shuffle.key);
+    }
+    return shuffles;
+  }
+
+  @Override
+  public boolean hasUnknownPeers() {
+    return lock.call(peers::hasUnknownPeers);
+  }
+
+  @Override
+  public List<GroupKey> listOverlappingGroups(GroupKey key) {
+    return lock.call(
+        () ->
+            Stream.ofNullable(catalog.findShuffle(key.getShuffle()))
+                .flatMap(shuffle -> shuffle.groups.keySet().stream())
+                .filter(placement -> placement.startPartition() < key.placement().endPartition())
+                .filter(placement -> placement.endPartition() > key.placement().startPartition())
+                .map(placement -> new GroupKey(key.applicationId(), placement))
+                .toList());
   }
 
   @Override
   public void markGroup(GroupKey key, Cause cause) {
-    lock.run(
-        () -> {
-          Group group = catalog.findGroup(key);
-          if (group != null) {
-            markGroup(group, cause);
-          }
-        });
+    updateIfStored(key, group -> markGroup(group, cause));
   }
 
   @Override
@@ -119,6 +167,10 @@ final class CatalogRepairTable implements RepairTable {
     return group.mayHaveLastCopy && !isPending(group);
   }
 
+  private void updateIfStored(GroupKey key, Consumer<Group> change) {
+    lock.run(() -> Optional.ofNullable(catalog.findGroup(key)).ifPresent(change));
+  }
+
   private void offerGroups(Deque<Group> groups) {
     lock.run(
         () -> {
@@ -187,11 +239,17 @@ final class CatalogRepairTable implements RepairTable {
     }
 
     @Override
-    public void finish(boolean listingComplete) {
+    public void finish(List<Integer> peerIds, boolean listingComplete) {
       updateGroup(
           group,
           () -> {
             group.runningPass = Demand.NONE;
+            if (listingComplete && group.version == snapshot.version()) {
+              peers.removePeer(group, UNKNOWN_PEER_ID);
+            }
+            if (!group.getRuns().isEmpty()) {
+              peers.addPeers(group, peerIds);
+            }
             if (!listingComplete) {
               group.mayHaveLastCopy |= group.placement.durability() == Durability.DISK;
               return;

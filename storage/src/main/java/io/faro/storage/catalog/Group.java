@@ -34,6 +34,9 @@ public final class Group {
   Demand runningPass = Demand.NONE;
   boolean queued;
 
+  /** Immutable, and replaced only by the {@link PeerIndex}. */
+  List<Integer> peerIds = List.of();
+
   /** Whether a block may have no other copy. Only a pass that lists every block rules that out. */
   boolean mayHaveLastCopy;
 
@@ -57,7 +60,7 @@ public final class Group {
 
   StoredGroup takeSnapshot() {
     return new StoredGroup(
-        shuffle.key.applicationId(), placement, storedBytes, singleCopyVersion != 0, version);
+        shuffle.key.applicationId(), placement, storedBytes, singleCopyVersion != 0, version, peerIds);
   }
 
   @Nullable Run findRun(long runId) {

@@ -36,6 +36,11 @@ public final class HeapBudget {
     usedBytes += byteCount;
   }
 
+  /** That happens only after a recovery of more than appends may create. */
+  boolean isExceeded() {
+    return usedBytes > capacityBytes;
+  }
+
   /** Throws unless an application that holds {@code heldBytes} may take {@code addedBytes}. */
   void checkGrowth(long applicationId, long heldBytes, long addedBytes) {
     long applicationBytes = heldBytes + addedBytes;

@@ -1,5 +1,7 @@
 package io.faro.storage.recovery;
 
+import io.faro.storage.RepairTable;
+import io.faro.core.Durability;
 import io.faro.core.ShuffleKey;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Group;
@@ -168,6 +170,9 @@ final class RunInstaller {
             catalog.getOrCreateShuffle(getShuffleKey(descriptor)), descriptor.placement());
     catalog.markModified(group, descriptor.singleCopy());
     Run run = catalog.addRun(runId, group, descriptor.summary());
+    if (descriptor.placement().durability() == Durability.REPLICATED) {
+      catalog.addPeers(group, List.of(RepairTable.UNKNOWN_PEER_ID));
+    }
     run.setIndex(descriptor.indexBytes(), descriptor.directoryChecksum());
     if (!found.stored().corruptEntries().isEmpty()) {
       run.setCorruptEntries(found.stored().corruptEntries());

@@ -46,7 +46,8 @@ public final class Appender {
       GroupPlacement placement,
       int offset,
       RunSummary summary,
-      CachePriority priority) {}
+      CachePriority priority,
+      List<Integer> peerIds) {}
 
   private record Copy(Source source, Run run, RunMemory memory, int memoryOffset) {}
 
@@ -108,7 +109,7 @@ public final class Appender {
     for (Source source : sources) {
       Shuffle shuffle = catalog.getOrCreateShuffle(source.shuffle);
       if (source.summary.minAttemptId() < shuffle.deletedBelowAttemptId) {
-        results.add(new SliceResult(true, 0));
+        results.add(new SliceResult(true, 0, false));
         continue;
       }
       Group group = catalog.getOrCreateGroup(shuffle, source.placement);
@@ -122,7 +123,8 @@ public final class Appender {
       if (sync) {
         syncRuns.add(run);
       }
-      results.add(new SliceResult(false, group.storedBytes));
+      boolean peersChanged = catalog.addPeers(group, source.peerIds);
+      results.add(new SliceResult(false, group.storedBytes, peersChanged));
     }
     return new AppendResult(
         results,
@@ -204,7 +206,7 @@ public final class Appender {
       ShuffleKey shuffle = new ShuffleKey(applicationId, slice.placement().shuffleId());
       RunSummary summary = verifySlice(shuffle, slice, blocks, offset);
       CachePriority priority = slice.cached() ? CachePriority.PRIMARY : CachePriority.SECONDARY;
-      sources.add(new Source(shuffle, slice.placement(), offset, summary, priority));
+      sources.add(new Source(shuffle, slice.placement(), offset, summary, priority, slice.peerIds()));
       offset += slice.byteCount();
     }
     if (offset != blocks.limit()) {

@@ -1,5 +1,6 @@
 package io.faro.client.internal.write;
 
+import io.faro.transport.proto.Holder;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.write.Copy.State;
 import java.util.ArrayList;
@@ -43,6 +44,17 @@ final class Copies {
         }
       }
     }
+  }
+
+  static List<Holder> listHolders(List<Copy> copies) {
+    List<Holder> holders = new ArrayList<>(2);
+    for (Copy copy : copies) {
+      holders.add(copy.holder);
+      if (copy.forwardedCopy != null) {
+        holders.add(copy.forwardedCopy.holder);
+      }
+    }
+    return holders;
   }
 
   static boolean hasSyncCopy(List<Copy> copies) {

@@ -1,5 +1,8 @@
 package io.faro.client.internal.write;
 
+import io.faro.core.FeatureLevel;
+import io.faro.transport.proto.Holder;
+import java.util.List;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.transport.rpc.RpcConnection;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,15 @@ final class Copy {
 
   /** Whether the server acknowledges from disk. */
   final boolean sync;
+
+  /** How the servers of the other copies record this one. */
+  final Holder holder;
+
+  /** The holders that this copy's server has got, in its push or afterwards. */
+  List<Holder> namedHolders = List.of();
+
+  /** Whether a request with further holders is in progress. */
+  boolean namingHolders;
 
   State state = State.QUEUED;
 
@@ -41,16 +53,33 @@ final class Copy {
     this.candidateIndex = candidateIndex;
     this.sync = sync;
     this.queue = queue;
+    this.holder =
+        Holder.newBuilder()
+            .setServerId(link.getServerId())
+            .setRepairEpoch(link.getMember().repairEpoch())
+            .setUntracked(link.isUnregistered())
+            .build();
+  }
+
+  /** Returns whether the server of a sent copy repairs from holders, and not from hashes. */
+  boolean recordsHolders() {
+    return connection != null && connection.getFeatureLevel().isAtLeast(FeatureLevel.V0_3_0);
+  }
+
+  /** Returns whether the server of a sent copy would not repair the loss of {@code other}. */
+  boolean lacksHolder(Copy other) {
+    return !sync && recordsHolders() && !equals(other) && !namedHolders.contains(other.holder);
   }
 
   /**
    * Returns whether the acknowledgements of this copy and {@code other} count together. An idle
    * connection outlives a server that lost power. So this copy's server must have been alive at
    * most one ping interval before the other acknowledgement, which is shorter than any restart and
-   * repair.
+   * repair. It must also know the other server.
    */
   boolean isConfirmedFor(Copy other) {
-    return link.getLastAliveNanos() >= other.getEarliestConfirmationNanos();
+    return link.getLastAliveNanos() >= other.getEarliestConfirmationNanos()
+        && (other.state != State.ACKNOWLEDGED || !lacksHolder(other));
   }
 
   /** Returns the earliest sign of life of another server that counts with this acknowledgement. */

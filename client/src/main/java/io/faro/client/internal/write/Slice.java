@@ -1,5 +1,8 @@
 package io.faro.client.internal.write;
 
+import io.faro.transport.proto.RecordHoldersRequest;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.Holder;
 import io.faro.client.Replication;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
@@ -60,7 +63,7 @@ final class Slice {
   /** Whether a server has failed, which puts the copies ahead of ordinary ones. */
   private boolean lostServer;
 
-  /** The pushes' {@code topology_hash}. A copy in memory counts only if it was sent with it. */
+  /** A copy in the memory of a server of 0.2.1 counts only if it was sent with this hash. */
   private int topologyHash;
 
   /** The pushes' {@code failure_hash}, from the same cluster map. */
@@ -119,6 +122,7 @@ final class Slice {
     return PushSlice.newBuilder()
         .setPlacement(candidates.getMessage())
         .setByteCount(byteCount)
+        .addAllHolders(copy.sync ? List.of() : Copies.listHolders(copies))
         .setTopologyHash(copy.sync ? 0 : topologyHash)
         .setFailureHash(copy.sync ? 0 : failureHash)
         .setForwardServerId(copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId())
@@ -132,6 +136,7 @@ final class Slice {
     copy.sendNanos = context.getNanos();
     copy.sentForForwarding = copy.forwardedCopy != null;
     copy.sentTopologyHash = topologyHash;
+    copy.namedHolders = Copies.listHolders(copies);
     if (usesCredit) {
       wait.recordCredit(copy.link);
     }
@@ -220,8 +225,35 @@ final class Slice {
       checkTimeout();
     }
     if (!done) {
+      copies.forEach(this::nameLaterHolders);
       scheduleTimer();
     }
+  }
+
+  /** Tells the server of {@code copy} about the copies that were added after its push. */
+  private void nameLaterHolders(Copy copy) {
+    if (copy.state != State.ACKNOWLEDGED
+        || copy.namingHolders
+        || copies.stream().noneMatch(copy::lacksHolder)) {
+      return;
+    }
+    List<Holder> holders = Copies.listHolders(copies);
+    copy.namingHolders = true;
+    copy.link
+        .getCalls()
+        .call(
+            Methods.RECORD_HOLDERS,
+            RecordHoldersRequest.newBuilder()
+                .setApplicationId(sender.getServers().getApplicationId())
+                .setPlacement(candidates.getMessage())
+                .addAllHolders(holders)
+                .build(),
+            response -> {
+              copy.namingHolders = false;
+              copy.namedHolders = holders;
+              advance();
+            },
+            failure -> onFailed(copy, failure));
   }
 
   private void removeLostCopies() {
@@ -491,7 +523,7 @@ final class Slice {
   }
 
   /**
-   * If the other holders might not notice the loss of the new copy, they must check the group. So
+   * If holders of 0.2.1 might not notice the loss of the new copy, they must check the group. So
    * those that were already told otherwise get the slice again.
    */
   private Copy newCopy(int candidateIndex, boolean sync) {
@@ -516,6 +548,7 @@ final class Slice {
     if (!done
         && copy.state == State.ACKNOWLEDGED
         && !copy.sync
+        && !copy.recordsHolders()
         && copy.sentTopologyHash != topologyHash) {
       enqueue(copy);
     }
