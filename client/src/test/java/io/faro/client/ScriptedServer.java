@@ -129,9 +129,7 @@ final class ScriptedServer {
                 Methods.RECORD_HOLDERS,
                 call -> {
                   laterHolders.addAll(call.getRequest().getHoldersList());
-                  if (!holdsHolderRequests) {
-                    call.respond(Empty.getDefaultInstance());
-                  }
+                  answer(holdsHolderRequests, () -> call.respond(Empty.getDefaultInstance()));
                 })
             .handle(Methods.LOCATE, this::admitLocate)
             .handle(Methods.FETCH_RANGES, this::admitFetch)

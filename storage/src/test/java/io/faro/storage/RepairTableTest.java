@@ -102,6 +102,52 @@ class RepairTableTest extends StoreFixture {
   }
 
   @Test
+  void lossOfAPeerMarksOnlyItsStoredGroups() {
+    List<ShuffleKey> others = List.of(new ShuffleKey(7, 2), new ShuffleKey(7, 3));
+    others.forEach(this::appendBlock);
+    table.addPeers(GROUP, List.of(2, 3));
+    table.addPeers(new GroupKey(7, getPlacement(others.get(0))), List.of(3));
+    table.addPeers(new GroupKey(7, getPlacement(others.get(1))), List.of(2));
+    store.deleteShuffle(others.get(1), Long.MAX_VALUE);
+
+    assertThat(table.markGroupsOfLostPeer(2)).containsExactly(SHUFFLE);
+
+    assertThat(table.getTotals()).isEqualTo(new Totals(GROUP_BYTES, GROUP_BYTES, 0, true));
+    assertThat(startPass().getGroup().peerIds()).containsExactly(3);
+    assertThat(table.markGroupsOfLostPeer(2)).isEmpty();
+  }
+
+  @Test
+  void onlyACompletePassAfterTheLastAppendResolvesUnknownPeers() {
+    restart();
+    table = store.getRepairTable();
+    table.markGroup(GROUP, Cause.LOSS);
+    startPass().finish(List.of(2), /* listingComplete= */ false);
+    assertThat(table.hasUnknownPeers()).isTrue();
+
+    table.markGroup(GROUP, Cause.LOSS);
+    Pass earlierPass = startPass();
+    appendBlock(SHUFFLE);
+    earlierPass.finish(List.of(2), /* listingComplete= */ true);
+    assertThat(table.hasUnknownPeers()).isTrue();
+
+    table.markGroup(GROUP, Cause.LOSS);
+    startPass().finish(List.of(3), /* listingComplete= */ true);
+    assertThat(table.hasUnknownPeers()).isFalse();
+    assertThat(listGroups().get(0).peerIds()).containsExactly(2, 3);
+  }
+
+  @Test
+  void storeAboveItsHeapBudgetIndexesNoPeer() {
+    metadataBytes = 100;
+    restart();
+
+    store.getRepairTable().addPeers(GROUP, List.of(2));
+
+    assertThat(listGroups().get(0).peerIds()).containsExactly(RepairTable.UNKNOWN_PEER_ID);
+  }
+
+  @Test
   void scanListsEachGroupOnceInBoundedPagesWhileOthersAreDeleted() {
     store.deleteApplication(SHUFFLE.applicationId());
     List<ShuffleKey> expected = new ArrayList<>();

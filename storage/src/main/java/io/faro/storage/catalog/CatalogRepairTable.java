@@ -52,8 +52,10 @@ final class CatalogRepairTable implements RepairTable {
     updateIfStored(
         key,
         group -> {
-          // A running pass must not take the peers for resolved.
-          catalog.markModified(group, /* singleCopy= */ false);
+          if (peerIds.contains(UNKNOWN_PEER_ID)) {
+            // A running pass must not remove it.
+            catalog.markModified(group, /* singleCopy= */ false);
+          }
           peers.addPeers(group, peerIds);
         });
   }
