@@ -18,7 +18,7 @@ public final class CandidateDepths {
    */
   public static final int WRITE_SPARES = 8;
 
-  /** The holders of a group check their copies when one of this many live candidates fails. */
+  /** Repair counts a copy only on this many live candidates, so readers search no further. */
   public static final int WATCHED = 12;
 
   /** The rest of {@link #WATCHED} can take the second copy of a holder in that rack. */
