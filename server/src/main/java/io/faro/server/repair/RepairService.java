@@ -275,6 +275,8 @@ public final class RepairService implements AutoCloseable {
 
   private void scheduleTick() {
     if (!tickScheduled.get() && tickScheduled.compareAndSet(false, true)) {
+      // A peer that leaves the second copy to this server is about to report that it has finished.
+      loop.execute(this::announceProgress);
       loop.schedule(
           TICK_DELAY,
           () -> {
