@@ -19,6 +19,7 @@ public record FleetSample(
     long diskWrittenBytes,
     double meanDirtyFraction,
     double maxDirtyFraction,
+    long underReplicatedBytes,
     int serverCount,
     int servingCount,
     int applicationCount) {}

@@ -53,6 +53,7 @@ public final class FleetSampler {
         diskWrittenBytes,
         dirtyFractions.getAverage(),
         Math.max(0, dirtyFractions.getMax()),
+        status.getServersList().stream().mapToLong(ServerStatus::getUnderReplicatedBytes).sum(),
         status.getServersCount(),
         servingCount,
         status.getApplicationCount());

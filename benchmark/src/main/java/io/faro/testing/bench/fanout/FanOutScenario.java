@@ -102,7 +102,7 @@ public final class FanOutScenario extends Scenario {
         CrashResult result = run.measureCrash();
         report.put("repair_s", result.repairSeconds());
         report.put("repaired_bytes_ratio", result.repairedBytesRatio());
-        report.put("repair_check_ratio", result.checkRatio());
+        report.put("repair_check_ratio", result.checkRatio()).expectAtMost(2);
         report.put("crash_max_delay_s", result.maxDelaySeconds());
       } catch (TimeoutException e) {
         report.addBrokenPromise(String.valueOf(e.getMessage()));

@@ -159,6 +159,9 @@ final class UpgradeAnalysis {
     report.put(
         "max_dirty_fraction",
         samples.stream().mapToDouble(FleetSample::maxDirtyFraction).max().orElse(0));
+    report.put(
+        "max_under_replicated_bytes",
+        samples.stream().mapToLong(FleetSample::underReplicatedBytes).max().orElse(0));
   }
 
   private boolean arrivesAfterWarmUp(JobRecord job) {
