@@ -1,5 +1,7 @@
 # Repair from the cluster map, without replica records
 
+This describes 0.2.1. Holders now [record their peers](repair-peers.md), and these rules apply only to groups without that record.
+
 ## Problem
 
 A writer sends a block to the first two available candidates, and may replace either after a failure.
