@@ -1,6 +1,5 @@
 package io.faro.client;
 
-import io.faro.transport.proto.Holder;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
@@ -21,6 +20,7 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.FetchResponse;
+import io.faro.transport.proto.Holder;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.PhaseNotice;

@@ -1,10 +1,8 @@
 package io.faro.server;
 
-import io.faro.core.placement.ClusterMap;
 import io.faro.server.drain.DrainController;
 import io.faro.server.drain.DrainController.State;
 import io.faro.server.repair.LastRepairedMapFile;
-import io.faro.server.repair.RepairService;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -1,7 +1,7 @@
 package io.faro.storage;
 
-import java.util.List;
 import io.faro.core.placement.GroupPlacement;
+import java.util.List;
 
 /**
  * Consecutive blocks of a push payload that belong to one group.
@@ -9,7 +9,8 @@ import io.faro.core.placement.GroupPlacement;
  * @param cached whether this is the copy that stays in memory until it is read
  * @param peerIds the servers to add to the group's peers in the {@link RepairTable}
  */
-public record PayloadSlice(GroupPlacement placement, int byteCount, boolean cached, List<Integer> peerIds) {
+public record PayloadSlice(
+    GroupPlacement placement, int byteCount, boolean cached, List<Integer> peerIds) {
   /** Creates a slice without peers. */
   public PayloadSlice(GroupPlacement placement, int byteCount, boolean cached) {
     this(placement, byteCount, cached, List.of());

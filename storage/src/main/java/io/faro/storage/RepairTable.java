@@ -1,14 +1,14 @@
 package io.faro.storage;
 
 import io.faro.core.ShuffleKey;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The peers of a store's groups, which are the servers with the other copies, and which groups may
- * lack such a copy. The state is part of each group, so it
- * ends with the group, and fits in any heap that holds the groups. Thread-safe.
+ * lack such a copy. The state is part of each group, so it ends with the group, and fits in any
+ * heap that holds the groups. Thread-safe.
  */
 public interface RepairTable {
   /** Stands for peers that only the group's candidate order tells. A recovered group has it. */

@@ -1,8 +1,8 @@
 package io.faro.storage;
 
-import java.util.List;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.GroupPlacement;
+import java.util.List;
 
 /**
  * A snapshot of one partition group in a store.

@@ -168,7 +168,14 @@ class AppendTest extends StoreFixture {
     open();
     StoredGroup listed = listGroups().get(0);
     assertThat(listed)
-        .isEqualTo(new StoredGroup(7, getPlacement(SHUFFLE), 100, true, listed.version(), List.of(RepairTable.UNKNOWN_PEER_ID)));
+        .isEqualTo(
+            new StoredGroup(
+                7,
+                getPlacement(SHUFFLE),
+                100,
+                true,
+                listed.version(),
+                List.of(RepairTable.UNKNOWN_PEER_ID)));
 
     RepairTable.Pass pass = startPass();
     append(SHUFFLE, getPlacement(SHUFFLE), Block.listOfAttempt(1, 1, 76), true).synced().join();

@@ -1,6 +1,5 @@
 package io.faro.transport;
 
-import io.faro.transport.proto.RecordHoldersRequest;
 import static io.faro.transport.auth.Role.ADMIN;
 import static io.faro.transport.auth.Role.APPLICATION;
 import static io.faro.transport.auth.Role.CLIENT;
@@ -26,6 +25,7 @@ import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
+import io.faro.transport.proto.RecordHoldersRequest;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterApplicationResponse;
 import io.faro.transport.proto.RegisterServerRequest;

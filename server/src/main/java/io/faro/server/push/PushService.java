@@ -1,9 +1,5 @@
 package io.faro.server.push;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.faro.transport.proto.Empty;
-import io.faro.transport.proto.RecordHoldersRequest;
-import io.faro.storage.GroupKey;
 import io.faro.core.Durability;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
@@ -21,17 +17,20 @@ import io.faro.server.request.Failures;
 import io.faro.server.request.PhaseState;
 import io.faro.storage.AppendResult;
 import io.faro.storage.BlockStore;
+import io.faro.storage.GroupKey;
 import io.faro.storage.PayloadSlice;
 import io.faro.storage.StorageException;
 import io.faro.storage.StorageStatistics;
 import io.faro.transport.ProtoConversions;
 import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.CreditResponse;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HotGroup;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushResponse;
 import io.faro.transport.proto.PushSlice;
+import io.faro.transport.proto.RecordHoldersRequest;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.PayloadReceiver;
 import io.faro.transport.rpc.RpcException;
@@ -41,6 +40,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -183,7 +183,8 @@ public final class PushService {
     RecordHoldersRequest request = call.getRequest();
     applications.authorize(call, request.getApplicationId());
     repair.recordHolders(
-        new GroupKey(request.getApplicationId(), ProtoConversions.fromProto(request.getPlacement())),
+        new GroupKey(
+            request.getApplicationId(), ProtoConversions.fromProto(request.getPlacement())),
         request.getHoldersList(),
         /* overlapping= */ !ApplicationTable.isFromApplication(call));
     call.respond(Empty.getDefaultInstance());
@@ -236,7 +237,8 @@ public final class PushService {
 
   private static boolean isSingleCopy(PushRequest request) {
     return request.getSync()
-        && request.getSlicesList().stream().anyMatch(slice -> !slice.getPlacement().getDiskDurability());
+        && request.getSlicesList().stream()
+            .anyMatch(slice -> !slice.getPlacement().getDiskDurability());
   }
 
   private static Kind getKind(PushRequest request) {
@@ -314,7 +316,10 @@ public final class PushService {
     private final long singleCopyBytes;
 
     AdmittedPush(
-        Call<PushRequest, PushResponse> call, List<PayloadSlice> slices, Reservation reservation, long singleCopyBytes) {
+        Call<PushRequest, PushResponse> call,
+        List<PayloadSlice> slices,
+        Reservation reservation,
+        long singleCopyBytes) {
       this.singleCopyBytes = singleCopyBytes;
       this.call = call;
       this.applicationId = call.getRequest().getApplicationId();
@@ -401,7 +406,12 @@ public final class PushService {
         hasSingleCopy |= singleCopy;
         counters.add(Counter.PUSHED_BYTES, slice.byteCount());
         PushSlice header = call.getRequest().getSlices(index);
-        long mapVersion = repair.recordAppend(new GroupKey(applicationId, slice.placement()), header, call.getRequest().getSync(), outcome.peersChanged());
+        long mapVersion =
+            repair.recordAppend(
+                new GroupKey(applicationId, slice.placement()),
+                header,
+                call.getRequest().getSync(),
+                outcome.peersChanged());
         response.setMapVersion(Math.max(mapVersion, response.getMapVersion()));
         int splitLevel =
             hotGroups.recordSlice(

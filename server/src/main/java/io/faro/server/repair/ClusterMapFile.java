@@ -25,7 +25,8 @@ public final class ClusterMapFile {
     return file.load(
         key,
         ProtoConversions::decodeClusterMap,
-        maps -> maps.max(Comparator.comparingLong(ClusterMap::getVersion)).orElse(ClusterMap.EMPTY));
+        maps ->
+            maps.max(Comparator.comparingLong(ClusterMap::getVersion)).orElse(ClusterMap.EMPTY));
   }
 
   /** The result is whether any directory has taken {@code map}. */

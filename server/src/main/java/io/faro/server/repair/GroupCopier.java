@@ -1,12 +1,7 @@
 package io.faro.server.repair;
 
-import io.faro.transport.proto.Holder;
-import io.faro.storage.RepairTable.Pass;
-import java.util.TreeSet;
-import java.util.Set;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.server.repair.RepairPolicy.Goal;
@@ -14,13 +9,17 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.GroupKey;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.ReadControl;
+import io.faro.storage.RepairTable.Pass;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Holder;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -193,15 +192,24 @@ final class GroupCopier {
                     : CompletableFuture.completedFuture(pages))
         .thenComposeAsync(
             pages ->
-pages.isEmpty() ? CompletableFuture.completedFuture(null) : countCopies(peer, pages, tracker),
+                pages.isEmpty()
+                    ? CompletableFuture.completedFuture(null)
+                    : countCopies(peer, pages, tracker),
             context.loop);
   }
 
   /** The peer may not know of this server's copy, as if a writer gave up waiting for it. */
-  private CompletableFuture<Void> countCopies(Member peer, List<BlockIndex> pages, CopyTracker tracker) {
+  private CompletableFuture<Void> countCopies(
+      Member peer, List<BlockIndex> pages, CopyTracker tracker) {
     // A pass that a peer has requested requests none, or two failed disks would never finish.
-    return context.peers.recordHolder(peer, group, describeSelf(/* requestsCheck= */ backlog))
-        .thenCompose(ignored -> leaving ? context.peers.checkServing(peer) : CompletableFuture.completedFuture(null))
+    return context
+        .peers
+        .recordHolder(peer, group, describeSelf(/* requestsCheck= */ backlog))
+        .thenCompose(
+            ignored ->
+                leaving
+                    ? context.peers.checkServing(peer)
+                    : CompletableFuture.completedFuture(null))
         .thenRun(
             () -> {
               recordHolder(peer);
@@ -300,7 +308,10 @@ pages.isEmpty() ? CompletableFuture.completedFuture(null) : countCopies(peer, pa
     return context
         .throttle
         .acquire(byteCount)
-        .thenCompose(ignored -> context.peers.push(peer, group, blocks, goal.sync(), describeSelf(/* requestsCheck= */ true)))
+        .thenCompose(
+            ignored ->
+                context.peers.push(
+                    peer, group, blocks, goal.sync(), describeSelf(/* requestsCheck= */ true)))
         .thenApply(
             accepted -> {
               if (accepted) {

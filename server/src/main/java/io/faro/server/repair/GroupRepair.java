@@ -1,14 +1,13 @@
 package io.faro.server.repair;
 
-import io.faro.transport.proto.Holder;
-import io.faro.storage.RepairTable.Pass;
-import io.faro.server.repair.GroupCopier.Result;
 import io.faro.core.Durability;
-import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
+import io.faro.server.repair.GroupCopier.Result;
 import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.storage.RepairTable.Pass;
 import io.faro.storage.StoredGroup;
+import io.faro.transport.proto.Holder;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -60,7 +59,8 @@ final class GroupRepair {
             failure ->
                 flushFailed
                     ? copyGroup(RepairPolicy.computeSavedGoal(order, self))
-                    : addInterimCopy(widestGoal).thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
+                    : addInterimCopy(widestGoal)
+                        .thenCompose(ignored -> CompletableFuture.failedFuture(failure)),
             context.loop());
   }
 

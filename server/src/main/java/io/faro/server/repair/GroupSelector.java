@@ -1,16 +1,16 @@
 package io.faro.server.repair;
 
-import java.util.ArrayList;
-import io.faro.storage.GroupKey;
-import io.faro.storage.RepairTable.Pass;
-import io.faro.server.repair.RepairPolicy.PeerPosition;
 import io.faro.core.Durability;
 import io.faro.core.ShuffleKey;
 import io.faro.core.placement.ClusterMap;
+import io.faro.server.repair.RepairPolicy.PeerPosition;
 import io.faro.storage.BlockStore;
+import io.faro.storage.GroupKey;
 import io.faro.storage.RepairTable;
 import io.faro.storage.RepairTable.Cause;
+import io.faro.storage.RepairTable.Pass;
 import io.faro.storage.StoredGroup;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -59,7 +59,8 @@ final class GroupSelector {
     GroupKey key = pass.getGroup().getKey();
     List<Integer> peerIds = new ArrayList<>(result.peerIds());
     if (peerIds.stream()
-        .anyMatch(id -> RepairPolicy.classifyPeer(key, serverId, id, passMap) != PeerPosition.VALID)) {
+        .anyMatch(
+            id -> RepairPolicy.classifyPeer(key, serverId, id, passMap) != PeerPosition.VALID)) {
       peerIds.add(RepairTable.UNKNOWN_PEER_ID);
     }
     // The changes since then have not found the group under these peers.
@@ -131,7 +132,8 @@ final class GroupSelector {
     boolean removed = false;
     for (int peerId : group.peerIds()) {
       if (peerId != RepairTable.UNKNOWN_PEER_ID
-          && RepairPolicy.classifyPeer(group.getKey(), serverId, peerId, map) != PeerPosition.VALID) {
+          && RepairPolicy.classifyPeer(group.getKey(), serverId, peerId, map)
+              != PeerPosition.VALID) {
         table.removePeer(group.getKey(), peerId);
         removed = true;
       }

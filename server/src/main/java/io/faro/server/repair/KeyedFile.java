@@ -1,27 +1,24 @@
 package io.faro.server.repair;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import java.util.function.Function;
 import com.google.protobuf.ByteString;
 import io.faro.core.Checksums;
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.Platform;
 import io.faro.storage.BlockStore;
 import io.faro.storage.DiskStatus;
 import io.faro.storage.DiskStatus.State;
 import io.faro.storage.file.FileAccess;
-import io.faro.transport.ProtoConversions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +46,7 @@ final class KeyedFile {
   private final Executor executor;
 
   /** With {@code sync}, a power loss leaves the previous or the new content. */
-  KeyedFile(
-      Platform platform, FileAccess files, BlockStore store, String fileName, boolean sync) {
+  KeyedFile(Platform platform, FileAccess files, BlockStore store, String fileName, boolean sync) {
     this.files = files;
     this.store = store;
     this.fileName = fileName;
@@ -101,7 +97,8 @@ final class KeyedFile {
 
   private <T> Stream<T> readCopy(Path path, long key, Decoder<T> decoder) {
     try (FileAccess.OpenFile file = files.open(path, FileAccess.Mode.READ)) {
-      ByteBuffer content = ByteBuffer.allocate((int) Math.min(file.getSize(), HEADER_BYTES + MAX_CONTENT_BYTES));
+      ByteBuffer content =
+          ByteBuffer.allocate((int) Math.min(file.getSize(), HEADER_BYTES + MAX_CONTENT_BYTES));
       file.read(content, 0);
       if (content.capacity() >= HEADER_BYTES
           && content.getInt(0) == computeChecksum(content)

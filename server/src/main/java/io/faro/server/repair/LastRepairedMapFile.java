@@ -7,9 +7,9 @@ import io.faro.storage.file.FileAccess;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries over a planned restart the cluster map under which every group was fully replicated, and the groups' peers. The
- * next incarnation compares it with the current map to find the losses that it missed. Without the
- * file it checks every group, so the file is not synced.
+ * Carries over a planned restart the cluster map under which every group was fully replicated, and
+ * the groups' peers. The next incarnation compares it with the current map to find the losses that
+ * it missed. Without the file it checks every group, so the file is not synced.
  */
 public final class LastRepairedMapFile {
   private final BlockStore store;
@@ -27,7 +27,8 @@ public final class LastRepairedMapFile {
    * blocks of that stop, the registration raises this server's repair epoch beyond the map.
    */
   public CompletableFuture<ClusterMap> load() {
-    return file.load(store.getRecoveryResult().stoppedIncarnation()).thenCombine(peerFile.load(), (map, restored) -> map);
+    return file.load(store.getRecoveryResult().stoppedIncarnation())
+        .thenCombine(peerFile.load(), (map, restored) -> map);
   }
 
   /** Replaces the saved map. The empty map makes the next incarnation check every group. */

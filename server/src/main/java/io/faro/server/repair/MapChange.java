@@ -1,7 +1,5 @@
 package io.faro.server.repair;
 
-import java.util.TreeSet;
-import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Separation;
@@ -10,6 +8,7 @@ import io.faro.storage.StoredGroup;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +66,8 @@ final class MapChange {
   }
 
   /**
-   * Returns why the server {@code holderId} must check {@code group} if any leading candidate may be
-   * its peer, or null if it need not.
+   * Returns why the server {@code holderId} must check {@code group} if any leading candidate may
+   * be its peer, or null if it need not.
    */
   @Nullable Cause findCause(StoredGroup group, int holderId) {
     // A removed server is only in the previous list, and a new one only in the current list.
@@ -100,7 +99,6 @@ final class MapChange {
   }
 
   private static List<Member> listLeading(StoredGroup group, ClusterMap map) {
-    return RepairPolicy.listLeading(
-        RepairPolicy.listCandidates(group.getKey(), map));
+    return RepairPolicy.listLeading(RepairPolicy.listCandidates(group.getKey(), map));
   }
 }

@@ -1,12 +1,10 @@
 package io.faro.server.repair;
 
-import io.faro.core.placement.ClusterMap;
-import io.faro.core.FeatureLevel;
-import io.faro.transport.proto.RecordHoldersRequest;
-import io.faro.transport.proto.Holder;
 import com.google.protobuf.ByteString;
+import io.faro.core.FeatureLevel;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
+import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.storage.StoredGroup;
@@ -16,9 +14,11 @@ import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Holder;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.PushSlice;
+import io.faro.transport.proto.RecordHoldersRequest;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.rpc.ConnectionPool;
 import io.faro.transport.rpc.Notification;

@@ -126,7 +126,9 @@ final class PeerRecorder {
     return position != PeerPosition.MISPLACED || rejectHolder(group, holder, false);
   }
 
-  /** A recorded peer counts as verified, so the next slice that names this one must add it again. */
+  /**
+   * A recorded peer counts as verified, so the next slice that names this one must add it again.
+   */
   private boolean rejectHolder(GroupKey group, Holder holder, boolean mayBeLost) {
     if (holder.getServerId() != UNKNOWN_PEER_ID) {
       table.removePeer(group, holder.getServerId());

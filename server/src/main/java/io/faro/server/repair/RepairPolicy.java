@@ -1,11 +1,11 @@
 package io.faro.server.repair;
 
-import io.faro.core.placement.CandidateOrder;
-import io.faro.storage.GroupKey;
 import io.faro.core.Durability;
 import io.faro.core.placement.CandidateDepths;
+import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
+import io.faro.storage.GroupKey;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;

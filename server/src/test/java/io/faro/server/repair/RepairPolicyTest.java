@@ -1,6 +1,5 @@
 package io.faro.server.repair;
 
-import io.faro.server.repair.RepairPolicy.PeerPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Address;
@@ -10,6 +9,7 @@ import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.Member;
 import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.server.repair.RepairPolicy.PeerPosition;
 import io.faro.server.repair.RepairPolicy.Separation;
 import io.faro.storage.RepairTable.Cause;
 import io.faro.storage.StoredGroup;

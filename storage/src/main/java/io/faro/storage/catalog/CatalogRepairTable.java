@@ -1,19 +1,19 @@
 package io.faro.storage.catalog;
 
-import io.faro.core.ShuffleKey;
-import java.util.stream.Stream;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.List;
 import io.faro.core.Durability;
+import io.faro.core.ShuffleKey;
 import io.faro.storage.GroupKey;
 import io.faro.storage.RepairTable;
 import io.faro.storage.StoredGroup;
 import io.faro.storage.context.StoreLock;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The repair state of a catalog's groups. Package-private methods need the store lock. */

@@ -60,7 +60,12 @@ public final class Group {
 
   StoredGroup takeSnapshot() {
     return new StoredGroup(
-        shuffle.key.applicationId(), placement, storedBytes, singleCopyVersion != 0, version, peerIds);
+        shuffle.key.applicationId(),
+        placement,
+        storedBytes,
+        singleCopyVersion != 0,
+        version,
+        peerIds);
   }
 
   @Nullable Run findRun(long runId) {

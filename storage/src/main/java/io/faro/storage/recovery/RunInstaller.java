@@ -1,8 +1,8 @@
 package io.faro.storage.recovery;
 
-import io.faro.storage.RepairTable;
 import io.faro.core.Durability;
 import io.faro.core.ShuffleKey;
+import io.faro.storage.RepairTable;
 import io.faro.storage.catalog.Catalog;
 import io.faro.storage.catalog.Group;
 import io.faro.storage.catalog.Run;

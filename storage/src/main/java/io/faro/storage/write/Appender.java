@@ -206,7 +206,8 @@ public final class Appender {
       ShuffleKey shuffle = new ShuffleKey(applicationId, slice.placement().shuffleId());
       RunSummary summary = verifySlice(shuffle, slice, blocks, offset);
       CachePriority priority = slice.cached() ? CachePriority.PRIMARY : CachePriority.SECONDARY;
-      sources.add(new Source(shuffle, slice.placement(), offset, summary, priority, slice.peerIds()));
+      sources.add(
+          new Source(shuffle, slice.placement(), offset, summary, priority, slice.peerIds()));
       offset += slice.byteCount();
     }
     if (offset != blocks.limit()) {

@@ -1,8 +1,8 @@
 package io.faro.client.internal.write;
 
-import io.faro.transport.proto.Holder;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.write.Copy.State;
+import io.faro.transport.proto.Holder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -1,10 +1,10 @@
 package io.faro.client.internal.write;
 
+import io.faro.client.internal.connection.ServerLink;
 import io.faro.core.FeatureLevel;
 import io.faro.transport.proto.Holder;
-import java.util.List;
-import io.faro.client.internal.connection.ServerLink;
 import io.faro.transport.rpc.RpcConnection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A slice on its way to one server, or acknowledged by it. Only its {@link Slice} changes it. */

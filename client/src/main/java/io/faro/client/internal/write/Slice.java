@@ -1,8 +1,5 @@
 package io.faro.client.internal.write;
 
-import io.faro.transport.proto.RecordHoldersRequest;
-import io.faro.transport.Methods;
-import io.faro.transport.proto.Holder;
 import io.faro.client.Replication;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
@@ -15,8 +12,11 @@ import io.faro.client.internal.write.Copy.State;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
+import io.faro.transport.Methods;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Holder;
 import io.faro.transport.proto.PushSlice;
+import io.faro.transport.proto.RecordHoldersRequest;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
