@@ -138,7 +138,9 @@ public final class Compactor {
   private boolean relocateFirstDue(Predicate<Run> filter, int maxRunCount) {
     for (Disk disk : disks.getDisks()) {
       for (Segment segment : segments.getSegments(disk)) {
+        // The runs that a truncated segment lacks may return with the current disk.
         if ((segment.hasDamagedRun()
+                && !segment.isTruncated()
                 && relocateRuns(segment, Compactor::isDamagedAndCached, maxRunCount))
             || (needsRelocation(segment) && relocateRuns(segment, filter, maxRunCount))) {
           return true;
