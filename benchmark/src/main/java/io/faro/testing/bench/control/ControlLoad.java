@@ -19,6 +19,7 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.ShuffleUsage;
+import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
@@ -55,6 +56,11 @@ final class ControlLoad implements AutoCloseable {
   private final NettyNetwork network = new NettyNetwork(THREAD_COUNT, Tls.DISABLED);
   private final List<EventLoop> loops =
       IntStream.range(0, THREAD_COUNT).mapToObj(index -> platform.newEventLoop("load")).toList();
+
+  /** Registrations are timed, so they share no thread with the other traffic. */
+  private final EventLoop arrivalLoop = platform.newEventLoop("arrivals");
+
+  private final NettyNetwork arrivalNetwork = new NettyNetwork(1, Tls.DISABLED);
   private final KeyRing keyRing;
   private final List<Address> coordinators;
   private final int applicationCount;
@@ -102,11 +108,16 @@ final class ControlLoad implements AutoCloseable {
             .setName("job")
             .setUser("bench")
             .build();
-    loop.schedule(
+    Credential credential = keyRing.issue(Principal.of(Role.CLIENT));
+    arrivalLoop.schedule(
         Duration.ofNanos(arrivalNanos - System.nanoTime()),
         () -> {
           CoordinatorClient client =
-              newClient(loop, Principal.of(Role.CLIENT), Notification.Listener.NONE);
+              new CoordinatorClient(
+                  new RpcClient(platform, arrivalNetwork, () -> credential),
+                  arrivalLoop,
+                  coordinators,
+                  Notification.Listener.NONE);
           call(client, Methods.REGISTER_APPLICATION, request)
               .thenAccept(
                   response -> {
@@ -116,7 +127,7 @@ final class ControlLoad implements AutoCloseable {
                     client.close();
                     SyntheticApplication application =
                         new SyntheticApplication(this, loop, response.getApplicationId());
-                    application.handleLease(response.getLease());
+                    loop.execute(() -> application.handleLease(response.getLease()));
                     applications.add(application);
                     if (arrivalNumber > applicationCount) {
                       applications.remove().end();
@@ -156,29 +167,28 @@ final class ControlLoad implements AutoCloseable {
             });
   }
 
-  /** Returns an inventory of a share of the running applications that differs by server. */
-  Inventory getInventory(int serverId) {
+  /**
+   * Returns the rows of a share of the running applications that differs by server. Each is active,
+   * and its last shuffle grows, so a delta omits only its other shuffles.
+   */
+  Inventory.Builder newInventory(int serverId, boolean delta) {
     Inventory.Builder inventory = Inventory.newBuilder();
     int stride = Math.max(1, applicationCount / applicationsPerServer);
+    long storedBytes = SHUFFLES_PER_APPLICATION * SHUFFLE_BYTES + arrivalCount.get();
     for (SyntheticApplication application : applications) {
       if ((application.getId() + serverId) % stride == 0) {
         ApplicationUsage.Builder usage =
             inventory
                 .addApplicationsBuilder()
                 .setApplicationId(application.getId())
-                .setStoredBytes(SHUFFLES_PER_APPLICATION * SHUFFLE_BYTES)
-                .setActive(true);
-        IntStream.range(0, SHUFFLES_PER_APPLICATION)
-            .forEach(
-                id ->
-                    usage.addShuffles(
-                        ShuffleUsage.newBuilder()
-                            .setShuffleId(id)
-                            .setStoredBytes(SHUFFLE_BYTES)
-                            .setPushedBytes(SHUFFLE_BYTES)));
+                .setStoredBytes(storedBytes)
+                .setActive(true)
+                .setWaitTimes(WaitTimes.getDefaultInstance());
+        IntStream.range(delta ? SHUFFLES_PER_APPLICATION - 1 : 0, SHUFFLES_PER_APPLICATION)
+            .forEach(id -> usage.addShuffles(ShuffleUsage.newBuilder().setShuffleId(id)));
       }
     }
-    return inventory.build();
+    return inventory;
   }
 
   /**
@@ -197,5 +207,6 @@ final class ControlLoad implements AutoCloseable {
   public void close() {
     platform.close();
     network.close();
+    arrivalNetwork.close();
   }
 }

@@ -151,8 +151,8 @@ public final class ControlPlaneScenario extends Scenario {
                           (registration.endNanos() - registration.arrivalNanos()) / 1e9));
       report.put(prefix + "registrations", latencies.getCount());
       report.put(prefix + "register_p50_s", latencies.getPercentile(50));
-      report.put(prefix + "register_p99_s", latencies.getPercentile(99)).expectAtMost(0.05);
-      report.put(prefix + "coordinator_cores", coreCount).expectAtMost(1);
+      report.put(prefix + "register_p99_s", latencies.getPercentile(99)).expectAtMost(0.02);
+      report.put(prefix + "coordinator_cores", coreCount).expectAtMost(0.5);
     }
 
     private void measureFailover() throws Exception {
@@ -178,7 +178,7 @@ public final class ControlPlaneScenario extends Scenario {
           new Percentiles(
               listRegistrationsSince(exitNanos)
                   .mapToDouble(registration -> (registration.endNanos() - killNanos) / 1e9));
-      report.put("failover_s", endTimes.getPercentile(0)).expectAtMost(5);
+      report.put("failover_s", endTimes.getPercentile(0)).expectAtMost(3);
       report.put(
           "failover_max_register_s",
           listRegistrationsSince(exitNanos)

@@ -8,6 +8,7 @@ import io.faro.transport.CoordinatorClient;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.Principal;
 import io.faro.transport.auth.Role;
+import io.faro.transport.proto.DeletionCursor;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.HeartbeatResponse;
@@ -31,6 +32,9 @@ final class SyntheticServer {
   private boolean busy = true;
   private boolean resendAtOnce;
   private boolean inventoryRequested;
+  private long inventorySequence;
+  private boolean deltaAccepted;
+  private DeletionCursor deletionCursor = DeletionCursor.getDefaultInstance();
 
   /** {@code address} answers the coordinator's probes. */
   SyntheticServer(ControlLoad load, EventLoop loop, String name, Address address) {
@@ -68,6 +72,8 @@ final class SyntheticServer {
   }
 
   private void registerServer() {
+    deltaAccepted = false;
+    deletionCursor = DeletionCursor.getDefaultInstance();
     registration
         .setRecoveredIncarnation(registration.getIncarnation())
         .setIncarnation(registration.getIncarnation() + 1);
@@ -95,13 +101,21 @@ final class SyntheticServer {
     busy = true;
     HeartbeatRequest.Builder request = heartbeat.clone();
     if (inventoryRequested) {
-      request.setInventory(load.getInventory(heartbeat.getServerId()));
+      request.setInventory(
+          load.newInventory(heartbeat.getServerId(), deltaAccepted)
+              .setBaseSequence(deltaAccepted ? inventorySequence : 0)
+              .setSequence(++inventorySequence)
+              .setDeletionCursor(deletionCursor));
     }
     load.call(client, Methods.HEARTBEAT, request.build()).thenAccept(this::handleResponse);
   }
 
   private void handleResponse(HeartbeatResponse response) {
     inventoryRequested = response.getSendInventory();
+    if (response.hasRecentDeletions()) {
+      deletionCursor = response.getRecentDeletions().getCursor();
+      deltaAccepted = response.getAcceptsInventoryDelta();
+    }
     heartbeat.setKnownMapVersion(
         Math.max(heartbeat.getKnownMapVersion(), load.readMapVersion(response.getMemberList())));
     if (response.getDrainOrder().getIncarnation() == registration.getIncarnation()) {
