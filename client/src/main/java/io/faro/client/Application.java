@@ -1,5 +1,6 @@
 package io.faro.client;
 
+import io.faro.core.Durability;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -14,6 +15,15 @@ public interface Application {
    * @throws IllegalStateException if the application has ended or the cluster has no server
    */
   ShuffleHandle registerShuffle(ShuffleSpec spec);
+
+  /**
+   * Counts an attempt that another client has committed towards the quota, until it is deleted. The
+   * commits of this application's own client count without this call, and a repetition is harmless.
+   * The next lease renewal reports the total.
+   *
+   * @param byteCount the sum of {@link MapCommit#bytesPerPartition}
+   */
+  void recordCommit(int shuffleId, Durability durability, long attemptId, long byteCount);
 
   /**
    * Deletes the blocks of a shuffle's attempts below {@code belowAttemptId}, and rejects their

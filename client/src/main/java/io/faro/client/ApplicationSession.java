@@ -2,10 +2,13 @@ package io.faro.client;
 
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.driver.LeasedApplication;
 import io.faro.client.internal.write.Pusher;
+import io.faro.core.block.BlockFormat;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.auth.Credential;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,7 +32,7 @@ final class ApplicationSession {
   private final EventLoop.Timer maintenanceTimer;
   private final Consumer<ApplicationSession> onIdle;
   private final Set<Consumer<FaroException>> abortActions = new LinkedHashSet<>();
-  private volatile @Nullable Consumer<FaroException> abandonApplication;
+  private volatile @Nullable LeasedApplication application;
   private @Nullable FaroException closeReason;
   private long lastUseNanos;
 
@@ -79,12 +82,29 @@ final class ApplicationSession {
   }
 
   /** Keeps the session open for an application that this client drives, until {@link #close}. */
-  void setApplication(Consumer<FaroException> abandon) {
-    abandonApplication = abandon;
+  void setApplication(LeasedApplication drivenApplication) {
+    application = drivenApplication;
+  }
+
+  /**
+   * Counts {@code commit}, with one block header for each stream, towards the quota, if this client
+   * drives the application.
+   */
+  void recordCommit(ShuffleHandle handle, MapCommit commit) {
+    LeasedApplication driven = application;
+    if (driven != null) {
+      driven.recordCommit(
+          handle.getKey().shuffleId(),
+          handle.getDurability(),
+          commit.attemptId(),
+          Arrays.stream(commit.bytesPerPartition())
+              .map(byteCount -> byteCount == 0 ? 0 : byteCount + BlockFormat.HEADER_BYTES)
+              .sum());
+    }
   }
 
   boolean hasApplication() {
-    return abandonApplication != null;
+    return application != null;
   }
 
   synchronized boolean isIdle() {
@@ -95,10 +115,10 @@ final class ApplicationSession {
 
   /** Abandons the application, and disconnects. It must run on the loop. */
   void close(FaroException reason) {
-    Consumer<FaroException> abandon = abandonApplication;
-    abandonApplication = null;
-    if (abandon != null) {
-      abandon.accept(reason);
+    LeasedApplication driven = application;
+    application = null;
+    if (driven != null) {
+      driven.abandon(reason);
     }
     disconnect(reason);
   }

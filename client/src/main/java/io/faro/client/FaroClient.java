@@ -141,7 +141,12 @@ public final class FaroClient implements AutoCloseable {
     ApplicationSession session = getSession(handle);
     AttemptWriter writer =
         new AttemptWriter(
-            session.getServers(), session.getPusher(), writeMemory, handle, attemptId);
+            session.getServers(),
+            session.getPusher(),
+            writeMemory,
+            handle,
+            attemptId,
+            commit -> session.recordCommit(handle, commit));
     session.addUser(
         writer.getEndFuture(), reason -> writer.abort(String.valueOf(reason.getMessage())));
     return writer;
@@ -235,7 +240,7 @@ public final class FaroClient implements AutoCloseable {
           }
         };
     LeasedApplication application = new LeasedApplication(context, registration, owner);
-    session.setApplication(application::abandon);
+    session.setApplication(application);
     return application;
   }
 

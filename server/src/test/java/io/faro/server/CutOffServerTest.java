@@ -7,6 +7,7 @@ import static io.faro.server.TestCluster.waitUntil;
 import io.faro.core.placement.Member;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.rpc.RpcException;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +17,9 @@ class CutOffServerTest extends ClusterFixture {
     cluster.startServers(2);
     TestClient client = cluster.connect(1);
     coordinator.setOrders(
-        1, HeartbeatResponse.newBuilder().addOverQuotaApplicationIds(APPLICATION_ID));
+        1,
+        HeartbeatResponse.newBuilder()
+            .addQuotaExcesses(QuotaExcess.newBuilder().setApplicationId(APPLICATION_ID)));
     waitUntil(() -> isOverQuota(client));
 
     coordinator.ignoreHeartbeats(1);

@@ -23,6 +23,7 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.PushRequest;
+import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.proto.WaitReport;
@@ -136,7 +137,9 @@ class RequestTest extends ClusterFixture {
     assertThat(client.readAttempts()).containsExactly(5L);
     assertThat(client.push(REPLICATED_GROUP, 2).getDeletedSliceIndexesList()).containsExactly(0);
 
-    applyOrders(HeartbeatResponse.newBuilder().addOverQuotaApplicationIds(APPLICATION_ID));
+    applyOrders(
+        HeartbeatResponse.newBuilder()
+            .addQuotaExcesses(QuotaExcess.newBuilder().setApplicationId(APPLICATION_ID)));
     assertFailsWith(ErrorCode.ERROR_CODE_QUOTA_EXCEEDED, () -> client.push(REPLICATED_GROUP, 6));
     assertThat(client.readAttempts()).containsExactly(5L);
 

@@ -216,6 +216,7 @@ public final class StatusText {
             .addRow("Started", formatStartTime(application))
             .addRow("Ended", endMillis == 0 ? "" : Display.formatTime(endMillis))
             .addRow("Stored", formatBytes(application.getStoredBytes()))
+            .addRow("Quota usage", formatBytes(application.getUsageBytes()))
             .addRow("Peak stored", formatBytes(application.getPeakStoredBytes()))
             .addRow("Quota", formatQuota(application.getQuotaBytes()))
         + (application.getDisksFull() ? "\n\n" + DISKS_FULL_NOTICE : "")

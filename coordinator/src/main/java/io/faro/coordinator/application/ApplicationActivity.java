@@ -2,7 +2,6 @@ package io.faro.coordinator.application;
 
 import com.google.protobuf.ByteString;
 import io.faro.coordinator.proto.ApplicationRecord;
-import io.faro.coordinator.proto.RepairedShuffle;
 import io.faro.transport.WaitSum;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
@@ -13,9 +12,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
-import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** An application's record with its lease and usage, which are not replicated. */
 final class ApplicationActivity {
@@ -26,7 +22,6 @@ final class ApplicationActivity {
   /** In ascending order of both fields: a report replaces earlier ones with more time left. */
   private final Deque<ReadReport> readReports = new ArrayDeque<>(1);
 
-  final ShuffleAccounts shuffleAccounts;
   private final ApplicationRecord record;
   private final WaitSum waitTimes = new WaitSum();
   private ApplicationState state = ApplicationState.APPLICATION_STATE_RUNNING;
@@ -36,19 +31,14 @@ final class ApplicationActivity {
   /** On the leader's clock; 0 if this leader has not heard the driver. */
   private long driverHeardMillis;
 
+  /** From the driver's last renewal. */
+  private long committedBytes;
+
   private long storedBytes;
-
-  /** The part of {@code storedBytes} that servers of 0.2.0 or earlier may have copied. */
-  private long returnedBytes;
-
   private long peakStoredBytes;
-  private boolean unmarkedCopies;
 
-  ApplicationActivity(
-      ApplicationRecord record, long nowMillis, IntToLongFunction getDeletionWatermark) {
-    this.record = record.toBuilder().clearRepairedShuffles().build();
-    this.shuffleAccounts =
-        new ShuffleAccounts(record.getRepairedShufflesList(), getDeletionWatermark);
+  ApplicationActivity(ApplicationRecord record, long nowMillis) {
+    this.record = record;
     this.renewedMillis = nowMillis;
   }
 
@@ -60,7 +50,9 @@ final class ApplicationActivity {
     return record.getRegistration();
   }
 
-  /** Returns the digest of the request id. Records of 0.2.0 and earlier have the id itself. */
+  /**
+   * Returns the digest of the request id. Records that 0.2.0 or earlier wrote have the id itself.
+   */
   ByteString getRequestDigest() {
     String requestId = getRegistration().getRequestId();
     return requestId.isEmpty() ? record.getRequestDigest() : computeDigest(requestId);
@@ -100,44 +92,22 @@ final class ApplicationActivity {
     return renewedMillis;
   }
 
-  /** Returns what the servers store, without the copies that repair has added to those written. */
+  /** Returns what the servers store, surplus copies and failed attempts included. */
   long getStoredBytes() {
-    return isRunning()
-        ? storedBytes
-            - Math.max(returnedBytes, shuffleAccounts.getSurplusBytes())
-            + shuffleAccounts.getWrittenAbsentBytes()
-        : 0;
+    return isRunning() ? storedBytes : 0;
   }
 
-  /**
-   * Returns whether a server that is not dead has blocks of the application, surplus ones included.
-   */
-  boolean hasBlocks() {
-    return storedBytes > 0 || shuffleAccounts.getWrittenAbsentBytes() > 0;
+  long getCommittedBytes() {
+    return isRunning() ? committedBytes : 0;
   }
 
-  void addBytes(long storedByteCount, long returnedByteCount) {
-    storedBytes += storedByteCount;
-    returnedBytes += returnedByteCount;
+  void setCommittedBytes(long byteCount) {
+    committedBytes = byteCount;
   }
 
-  void updatePeak() {
+  void addStoredBytes(long byteCount) {
+    storedBytes += byteCount;
     peakStoredBytes = Math.max(peakStoredBytes, getStoredBytes());
-  }
-
-  /** Records that a holder is of 0.2.0 or earlier, whose repairs count as written bytes. */
-  void recordUnmarkedCopies() {
-    unmarkedCopies = true;
-  }
-
-  boolean mayHaveUnmarkedCopies() {
-    return unmarkedCopies;
-  }
-
-  /** Returns the record that the log should have, or null if it has not changed. */
-  @Nullable ApplicationRecord takeChangedRecord() {
-    List<RepairedShuffle> shuffles = shuffleAccounts.takeChangedRecords();
-    return shuffles == null ? null : record.toBuilder().addAllRepairedShuffles(shuffles).build();
   }
 
   void addWaitTimes(WaitTimes added, long nowMillis) {

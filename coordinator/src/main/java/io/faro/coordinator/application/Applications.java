@@ -26,10 +26,12 @@ import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.ListApplicationsRequest;
 import io.faro.transport.proto.QuotaExcess;
+import io.faro.transport.proto.RecentDeletions;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.RpcError;
+import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.WaitEntry;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.RpcException;
@@ -76,10 +78,9 @@ public final class Applications {
   private final Map<ByteString, ApplicationActivity> runningByRequestDigest = new HashMap<>();
   private final Map<Integer, ServerUsage> usageByServerId = new HashMap<>();
   private boolean disksFull;
-  private long nextSaveMillis;
 
   /** Computed at most once in a tick. */
-  private @Nullable List<Long> endedIdDeltas;
+  private @Nullable RecentDeletions endedIds;
 
   public Applications(
       CoordinatorSettings settings,
@@ -136,9 +137,8 @@ public final class Applications {
     }
     application.renewLease(leaseClock.getMillis());
     application.setDriverHeardMillis(clock.getMillis());
-    deletions
-        .add(application.getId(), request.getDeletionsList())
-        .forEach(application.shuffleAccounts::recordDeletion);
+    application.setCommittedBytes(request.getCommittedBytes());
+    deletions.add(application.getId(), request.getDeletionsList());
   }
 
   /** Returns the part of a lease that concerns the application. */
@@ -146,7 +146,7 @@ public final class Applications {
     return RenewLeaseResponse.newBuilder()
         .setRenewIntervalMillis(computeRenewIntervalMillis(settings, runningById.size()))
         .setDisksFull(disksFull)
-        .setStoredBytes(Objects.requireNonNull(runningById.get(applicationId)).getStoredBytes())
+        .setStoredBytes(quota.getUsageBytes(Objects.requireNonNull(runningById.get(applicationId))))
         .setQuotaBytes(quota.getBytes());
   }
 
@@ -181,52 +181,80 @@ public final class Applications {
     return describeInDetail(application);
   }
 
-  /** Replaces the usage of one server, and adds what it must delete or refuse to the response. */
-  public void recordInventory(
+  /**
+   * Updates the usage of one server, and adds what it must delete or refuse to the response.
+   * Returns false if the inventory is a delta that this leader cannot continue, so that a whole one
+   * is due.
+   */
+  public boolean recordInventory(
       int serverId, long incarnation, Inventory inventory, HeartbeatResponse.Builder response) {
-    boolean wasAbsent =
-        unreportedActivity.recordReport(serverId) && !getUsage(serverId).isStopped();
-    getUsage(serverId).update(incarnation, inventory, this::findOrAdopt);
-    response.addAllDeletions(deletions.findMissed(serverId, inventory));
-    if (response.getDeletionsCount() > 0) {
-      getUsage(serverId).skipReportAfterReturn();
+    ServerUsage usage = getUsage(serverId);
+    boolean wasAbsent = unreportedActivity.recordReport(serverId) && !usage.isStopped();
+    boolean restarted = !usage.isOfIncarnation(incarnation);
+    boolean complete =
+        usage.startInventory(incarnation, inventory)
+            && (inventory.getBaseSequence() == 0
+                || deletions.isRecent(inventory.getDeletionCursor()));
+    for (ApplicationUsage row : inventory.getApplicationsList()) {
+      recordRow(usage, row, wasAbsent || restarted, response);
     }
-    if (inventory.hasDeletionCursor()) {
-      if (endedIdDeltas == null) {
-        endedIdDeltas = ids.encodeEndedIds();
-      }
-      response.setRecentDeletions(
-          deletions.listRecent(inventory.getDeletionCursor()).addAllEndedIdDeltas(endedIdDeltas));
+    usage.visitApplications(
+        application -> {
+          if (!application.isRunning()) {
+            response.addEndedApplicationIds(application.getId());
+          } else if (wasAbsent) {
+            application.renewLease(leaseClock.getMillis());
+          }
+          if (quota.isExceededBy(application)) {
+            response
+                .addOverQuotaApplicationIds(application.getId())
+                .addQuotaExcesses(
+                    QuotaExcess.newBuilder()
+                        .setApplicationId(application.getId())
+                        .setStoredBytes(quota.getUsageBytes(application))
+                        .setQuotaBytes(quota.getBytes()));
+          }
+        });
+    if (complete) {
+      deletions.recordApplied(serverId, inventory, response.getDeletionsList());
     }
-    long nowMillis = clock.getMillis();
-    for (ApplicationUsage usage : inventory.getApplicationsList()) {
-      long applicationId = usage.getApplicationId();
-      ApplicationActivity application = runningById.get(applicationId);
-      if (application == null) {
-        response.addEndedApplicationIds(applicationId);
-        application = endedById.get(applicationId);
-      } else {
-        if (usage.getActive() || wasAbsent) {
-          application.renewLease(leaseClock.getMillis());
-        }
-        if (quota.isExceededBy(application)) {
-          response
-              .addOverQuotaApplicationIds(applicationId)
-              .addQuotaExcesses(
-                  QuotaExcess.newBuilder()
-                      .setApplicationId(applicationId)
-                      .setStoredBytes(application.getStoredBytes())
-                      .setQuotaBytes(quota.getBytes()));
-        }
+    if (endedIds == null) {
+      endedIds = RecentDeletions.newBuilder().addAllEndedIdDeltas(ids.encodeEndedIds()).build();
+    }
+    response
+        .setRecentDeletions(deletions.listRecent(inventory.getDeletionCursor()).mergeFrom(endedIds))
+        .setAcceptsInventoryDelta(complete);
+    return complete;
+  }
+
+  /** The first report after an absence, {@code returned}, may have many deleted shuffles. */
+  private void recordRow(
+      ServerUsage usage,
+      ApplicationUsage row,
+      boolean returned,
+      HeartbeatResponse.Builder response) {
+    ApplicationActivity application = findOrAdopt(row.getApplicationId());
+    if (application == null) {
+      application = endedById.get(row.getApplicationId());
+      if (application == null || !usage.hasListed(application)) {
+        response.addEndedApplicationIds(row.getApplicationId());
       }
-      if (application != null && usage.hasWaitTimes()) {
-        application.addWaitTimes(usage.getWaitTimes(), nowMillis);
+    } else {
+      List<ShuffleDeletion> missed = deletions.findMissed(row);
+      response.addAllDeletions(missed);
+      // The deletions change the row, so the next inventory has it again.
+      usage.setStoredBytes(application, returned && !missed.isEmpty() ? 0 : row.getStoredBytes());
+      if (row.getActive()) {
+        application.renewLease(leaseClock.getMillis());
       }
+    }
+    if (application != null && row.hasWaitTimes()) {
+      application.addWaitTimes(row.getWaitTimes(), clock.getMillis());
     }
   }
 
   public void removeServer(int serverId) {
-    getUsage(serverId).markReplaced();
+    getUsage(serverId).setCounted(false);
     usageByServerId.remove(serverId);
     deletions.removeServer(serverId);
     unreportedActivity.removeServer(serverId);
@@ -235,19 +263,15 @@ public final class Applications {
   /** Updates the quota and the usage, and ends the applications whose lease has expired. */
   public void tick(FleetLoad load) {
     disksFull = load.disksFull();
-    endedIdDeltas = null;
+    endedIds = null;
     quota.update();
     for (ServerRecord server : state.getServers()) {
       ServerUsage usage = getUsage(Membership.getId(server));
-      if (server.getDead() || server.getDecommissionMapVersion() != 0) {
-        usage.markReplaced();
-      } else if (!membership.isLive(server) && server.getDrained()) {
-        usage.markStopped();
-      } else if (!membership.isLive(server)) {
-        usage.markSilent();
-      }
+      boolean replaced = server.getDead() || server.getDecommissionMapVersion() != 0;
+      usage.setCounted(!replaced);
+      usage.setStopped(
+          !replaced && (usage.isStopped() || (server.getDrained() && !membership.isLive(server))));
     }
-    saveRepairedShuffles();
     summaryLog.logEndedBefore(clock.getMillis() - unreportedActivity.getReportDelayMillis());
     leaseClock.tick();
     long maxExpiredMillis = leaseClock.getConfirmedMillis() - getLeaseMillis();
@@ -313,7 +337,7 @@ public final class Applications {
     for (ApplicationActivity application : runningById.values()) {
       long remainingMillis = application.getMinRemainingReadMillis(oldestMillis);
       // Clients send these reports, but only the servers say whether there is anything to read.
-      if (remainingMillis != Long.MAX_VALUE && application.hasBlocks()) {
+      if (remainingMillis != Long.MAX_VALUE && application.getStoredBytes() > 0) {
         return Optional.of(
             "a read of application %d with disk durability has only %s of read.timeout left"
                 .formatted(application.getId(), Display.formatMillis(remainingMillis)));
@@ -371,12 +395,7 @@ public final class Applications {
   }
 
   private ApplicationActivity trackApplication(ApplicationRecord record) {
-    long applicationId = record.getApplicationId();
-    ApplicationActivity application =
-        new ApplicationActivity(
-            record,
-            leaseClock.getMillis(),
-            shuffleId -> deletions.getWatermark(applicationId, shuffleId));
+    ApplicationActivity application = new ApplicationActivity(record, leaseClock.getMillis());
     runningById.put(application.getId(), application);
     runningByRequestDigest.put(application.getRequestDigest(), application);
     return application;
@@ -392,22 +411,6 @@ public final class Applications {
     endedById.put(application.getId(), application);
     if (endedById.size() > MAX_ENDED_APPLICATIONS) {
       endedById.remove(endedById.keySet().iterator().next());
-    }
-  }
-
-  /** Replicates the written bytes of repaired shuffles, once for each round of reports. */
-  private void saveRepairedShuffles() {
-    if (clock.getMillis() < nextSaveMillis) {
-      return;
-    }
-    nextSaveMillis = clock.getMillis() + Math.max(1_000, membership.getInventoryIntervalMillis());
-    for (ApplicationActivity application : runningById.values()) {
-      ApplicationRecord record = application.takeChangedRecord();
-      if (record != null) {
-        writer.write(Change.newBuilder().setPutApplication(record));
-        // A server's loss can change more records than a log entry holds.
-        writer.commit();
-      }
     }
   }
 
@@ -459,6 +462,7 @@ public final class Applications {
   private ApplicationStatus describeApplication(ApplicationActivity application) {
     return application
         .toStatus()
+        .setUsageBytes(quota.getUsageBytes(application))
         .setOverQuota(quota.isExceededBy(application))
         .setLeaseRemainingMillis(
             application.isRunning()

@@ -61,55 +61,57 @@ final class Deletions {
     }
   }
 
-  /**
-   * Records all of {@code deletions}, or none with a failure that the driver retries. Returns the
-   * ids of the shuffles whose watermark has risen.
-   */
-  List<Integer> add(long applicationId, List<ShuffleDeletion> deletions) {
+  /** Records all of {@code deletions}, or none with a failure that the driver retries. */
+  void add(long applicationId, List<ShuffleDeletion> deletions) {
     Limits.checkRange("the deletion count", deletions.size(), 0, MAX_DELETIONS_PER_RENEWAL);
-    if (deletions.isEmpty()) {
-      return List.of();
-    }
-    List<Integer> shuffleIds = new ArrayList<>();
     forgetOldest(sequencesByKey.size() + deletions.size() - MAX_DELETIONS);
     for (ShuffleDeletion deletion : deletions) {
       ShuffleDeletion existing = state.getDeletions(applicationId).get(deletion.getShuffleId());
       if (existing == null || existing.getBelowAttemptId() < deletion.getBelowAttemptId()) {
         Key key = new Key(applicationId, deletion.getShuffleId());
         appendKey(key);
-        shuffleIds.add(key.shuffleId());
         writer.write(
             Change.newBuilder()
                 .setPutDeletion(toMessage(key).setBelowAttemptId(deletion.getBelowAttemptId())));
       }
     }
-    return shuffleIds;
   }
 
-  /** Returns the attempt id below which a shuffle is deleted, or 0. */
-  long getWatermark(long applicationId, int shuffleId) {
-    ShuffleDeletion deletion = state.getDeletions(applicationId).get(shuffleId);
-    return deletion == null ? 0 : deletion.getBelowAttemptId();
-  }
-
-  /** Returns the deletions that {@code inventory} shows its server has not applied. */
-  List<ShuffleDeletion> findMissed(int serverId, Inventory inventory) {
+  /** Returns the deletions that {@code usage} shows its server has not applied. */
+  List<ShuffleDeletion> findMissed(ApplicationUsage usage) {
+    if (usage.getShufflesCount() == 0) {
+      return List.of();
+    }
+    Map<Integer, ShuffleDeletion> deletions = state.getDeletions(usage.getApplicationId());
     List<ShuffleDeletion> missed = new ArrayList<>();
-    long appliedSequence = lastSequence;
-    for (ApplicationUsage usage : inventory.getApplicationsList()) {
-      Map<Integer, ShuffleDeletion> deletions = state.getDeletions(usage.getApplicationId());
-      for (ShuffleUsage shuffle : usage.getShufflesList()) {
-        ShuffleDeletion deletion = deletions.get(shuffle.getShuffleId());
-        if (deletion != null && deletion.getBelowAttemptId() > shuffle.getDeletedBelowAttemptId()) {
-          missed.add(deletion);
-          Key key = new Key(usage.getApplicationId(), shuffle.getShuffleId());
-          appliedSequence =
-              Math.min(appliedSequence, Objects.requireNonNull(sequencesByKey.get(key)) - 1);
-        }
+    for (ShuffleUsage shuffle : usage.getShufflesList()) {
+      ShuffleDeletion deletion = deletions.get(shuffle.getShuffleId());
+      if (deletion != null && deletion.getBelowAttemptId() > shuffle.getDeletedBelowAttemptId()) {
+        missed.add(deletion);
       }
     }
-    appliedSequencesByServerId.put(serverId, appliedSequence);
     return missed;
+  }
+
+  /** Returns whether {@link #listRecent} omits no deletion after {@code cursor}. */
+  boolean isRecent(DeletionCursor cursor) {
+    return cursor.getSequenceId() == sequenceId
+        && lastSequence - cursor.getIndex() <= Limits.MAX_RECENT_DELETIONS;
+  }
+
+  /**
+   * Records that a server has applied all but {@code missed}. A delta shows that only for the
+   * deletions up to its cursor.
+   */
+  void recordApplied(int serverId, Inventory inventory, List<ShuffleDeletion> missed) {
+    long appliedSequence =
+        inventory.getBaseSequence() == 0 ? lastSequence : inventory.getDeletionCursor().getIndex();
+    for (ShuffleDeletion deletion : missed) {
+      Key key = new Key(deletion.getApplicationId(), deletion.getShuffleId());
+      appliedSequence =
+          Math.min(appliedSequence, Objects.requireNonNull(sequencesByKey.get(key)) - 1);
+    }
+    appliedSequencesByServerId.put(serverId, appliedSequence);
   }
 
   /** Returns the recent deletions after {@code cursor}. */

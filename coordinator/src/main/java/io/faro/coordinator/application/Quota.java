@@ -8,7 +8,7 @@ import io.faro.transport.proto.DiskReport;
 import java.util.List;
 
 /**
- * The most bytes that one application may store. The default follows disk sizes in the replicated
+ * The most bytes that one application may use. The default follows disk sizes in the replicated
  * state, so that no failure of a server, a disk or the leader lowers it.
  */
 final class Quota {
@@ -32,8 +32,20 @@ final class Quota {
     return quotaBytes;
   }
 
+  /**
+   * Returns what counts towards the quota: the committed bytes, which no fault changes. A driver
+   * may report too few, so the servers may store only twice the quota, which allows for each
+   * holder's surplus copy. Under the default quota that would be all space, so they may store 1.5
+   * times.
+   */
+  long getUsageBytes(ApplicationActivity application) {
+    long storedBytes = application.getStoredBytes();
+    long excessBytes = configuredBytes > 0 || quotaBytes == 0 ? 0 : storedBytes - quotaBytes / 2;
+    return Math.max(application.getCommittedBytes(), Math.max(storedBytes / 2, excessBytes));
+  }
+
   boolean isExceededBy(ApplicationActivity application) {
-    return quotaBytes > 0 && application.getStoredBytes() > quotaBytes;
+    return quotaBytes > 0 && getUsageBytes(application) > quotaBytes;
   }
 
   void update() {

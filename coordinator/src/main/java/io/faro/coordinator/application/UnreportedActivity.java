@@ -47,10 +47,9 @@ final class UnreportedActivity {
     if (usage.isStopped() || clock.getMillis() - reportMillis <= getReportDelayMillis()) {
       return;
     }
-    Set<ApplicationActivity> stored = usage.listApplications();
     expired.removeIf(
         application ->
-            stored.contains(application)
+            usage.hasListed(application)
                 || Math.abs(reportMillis - application.getDriverHeardMillis())
                     <= getMarginMillis());
   }

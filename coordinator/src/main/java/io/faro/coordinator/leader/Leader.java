@@ -163,9 +163,9 @@ final class Leader {
     }
     server = membership.recordHeartbeat(server, request, channel);
     HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
-    if (request.hasInventory()) {
-      applications.recordInventory(
-          request.getServerId(), request.getIncarnation(), request.getInventory(), response);
+    if (request.hasInventory()
+        && applications.recordInventory(
+            request.getServerId(), request.getIncarnation(), request.getInventory(), response)) {
       activity.scheduleInventory(clock.getMillis() + membership.getInventoryIntervalMillis());
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.state.ClusterState;
+import io.faro.core.Limits;
 import io.faro.transport.proto.ApplicationRequest;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
@@ -13,6 +14,7 @@ import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.DiskReport;
 import io.faro.transport.proto.EndApplicationRequest;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.RegisterApplicationRequest;
@@ -30,12 +32,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApplicationsTest {
   private final FakeCluster cluster = new FakeCluster(2);
   private final FakeServer server = cluster.servers.get(0);
   private final long applicationId = register("first");
+
+  /** What the driver reports. */
+  private long committedBytes;
 
   @Test
   void driverOfAnotherClusterCanNeitherRenewNorEndAnApplicationWithItsId() {
@@ -151,78 +155,6 @@ class ApplicationsTest {
   }
 
   @Test
-  void stoppedServerAddsNoUsageBecauseItCannotReportDeletions() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(600));
-
-    server.terminate();
-    cluster.runSeconds(2);
-    assertThat(describe("first").getStoredBytes()).isZero();
-
-    server.start();
-    cluster.runSeconds(4);
-    assertThat(describe("first").getStoredBytes()).isEqualTo(600);
-  }
-
-  @Test
-  void shufflesOfAStoppedServerCountUntilTheirDeletion() {
-    reportUsage(server, newUsage(newShuffle(0, 600, 0, 0), newShuffle(1, 300, 50, 0)));
-    server.terminate();
-    cluster.runSeconds(2);
-    assertLease(900, 1_000);
-
-    renewLease(applicationId, newDeletion(0, 1));
-    assertLease(300, 1_000);
-
-    reportUsage(server, newUsage(newShuffle(0, 0, 0, 600), newShuffle(1, 0, 0, 350)));
-    server.start();
-    cluster.time.runUntil(() -> server.lastInventoryResponse.getDeletionsCount() > 0);
-    assertLease(300, 1_000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void deletedShufflesOfASilentServerDoNotCountUntilItIsDead(boolean crashed) {
-    reportUsage(server, newUsage(newShuffle(0, 600, 0, 0), newShuffle(1, 300, 0, 0)));
-    server.silent = true;
-    server.running = !crashed;
-    renewLease(applicationId, newDeletion(0, 1));
-    cluster.runSeconds(crashed ? 1 : 5);
-
-    assertLease(300, 1_000);
-  }
-
-  @Test
-  void rollbackAndSecondUpgradeOfAServerMakeNoSurplusCount() {
-    reportUsage(server, newWrites(450));
-    for (ApplicationUsage.Builder usage :
-        List.of(newUsage(applicationId).setStoredBytes(450), newUsage(newShuffle(0, 0, 0, 450)))) {
-      server.terminate();
-      reportUsage(server, usage);
-      server.start();
-      cluster.runSeconds(3);
-    }
-    reportUsage(cluster.servers.get(1), newCopies(450));
-
-    assertLease(450, 1_000);
-  }
-
-  @Test
-  void copiesOfAServerThatWasEmptyMakeNoSurplusCountAfterItsRestart() {
-    FakeServer target = cluster.servers.get(1);
-    reportUsage(server, newWrites(450));
-    server.silent = true;
-    cluster.runSeconds(15);
-
-    target.crash();
-    reportUsage(target, newUsage(newShuffle(0, 0, 0, 450)));
-    target.start();
-    server.silent = false;
-    cluster.runSeconds(10);
-
-    assertLease(450, 1_000);
-  }
-
-  @Test
   void deletionsEndWithTheirApplication() {
     deleteShuffles(applicationId, 100);
     assertThat(readState().getDeletionCount()).isEqualTo(100);
@@ -234,22 +166,40 @@ class ApplicationsTest {
   }
 
   @Test
-  void quotaIsHalfOfTheFleetsSpaceAndUsageIsSummedOverServers() {
+  void committedBytesBeyondHalfOfTheFleetsSpaceAreRefusedAtEveryHolder() {
+    reportStoredBytes(server, 10);
+    committedBytes = 1_000;
+    assertOverQuota(false);
+
+    committedBytes = 1_001;
+    assertOverQuota(true);
+    assertThat(server.lastInventoryResponse.getQuotaExcessesList())
+        .extracting(
+            QuotaExcess::getApplicationId, QuotaExcess::getStoredBytes, QuotaExcess::getQuotaBytes)
+        .containsExactly(tuple(applicationId, 1_001L, 1_000L));
+
+    committedBytes = 0;
+    assertOverQuota(false);
+  }
+
+  @Test
+  void driverThatReportsNothingIsLimitedByTheSumOverTheServers() {
     FakeServer otherServer = cluster.servers.get(1);
-    reportUsage(server, newUsage(applicationId).setStoredBytes(600));
-    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
+    reportStoredBytes(server, 900);
+    reportStoredBytes(otherServer, 600);
+    assertOverQuota(false);
+
     reportUsage(
         otherServer,
         newUsage(applicationId)
-            .setStoredBytes(401)
+            .setStoredBytes(601)
             .setWaitTimes(WaitTimes.newBuilder().setFetchMillis(5)));
-    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList())
-        .containsExactly(applicationId);
+    assertOverQuota(true);
 
     reportUsage(otherServer);
-    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
-    assertThat(describe("first").getStoredBytes()).isEqualTo(600);
-    assertThat(describe("first").getPeakStoredBytes()).isEqualTo(1_001);
+    assertOverQuota(false);
+    assertThat(describe("first").getStoredBytes()).isEqualTo(900);
+    assertThat(describe("first").getPeakStoredBytes()).isEqualTo(1_501);
     assertThat(describe("first").getWaitTimes().getFetchMillis()).isPositive();
   }
 
@@ -257,89 +207,45 @@ class ApplicationsTest {
   void quotaDoesNotShrinkWhileANewLeaderHasHeardOnlySomeServers() {
     cluster.servers.get(1).silent = true;
     cluster.failOver();
-    reportUsage(server, newUsage(applicationId).setStoredBytes(600));
-    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
-  }
-
-  /** Servers of 0.2.0 and earlier do not report their copies. */
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void crashAndReturnOfAServerChangeNeitherQuotaNorUsage(boolean reportsCopies) {
-    ApplicationUsage.Builder initial =
-        reportsCopies ? newWrites(450) : newUsage(applicationId).setStoredBytes(450);
-    ApplicationUsage.Builder repaired =
-        reportsCopies
-            ? newUsage(newShuffle(0, 450, 150, 0))
-            : newUsage(applicationId).setStoredBytes(600);
-    cluster.addServer();
-    cluster.addServer();
-    cluster.servers.forEach(holder -> reportUsage(holder, initial));
-    FakeServer crashedServer = cluster.servers.get(3);
-    crashedServer.crash();
-    cluster.runSeconds(15);
-    cluster.servers.subList(0, 3).forEach(holder -> reportUsage(holder, repaired));
-    assertLease(1_800, 2_000);
-
-    cluster.failOver();
-    cluster.runSeconds(3);
-    assertLease(1_800, 2_000);
-
-    crashedServer.start();
-    cluster.runSeconds(3);
-    assertLease(1_800, 2_000);
-    assertThat(server.lastInventoryResponse.getOverQuotaApplicationIdsList()).isEmpty();
-
-    reportUsage(crashedServer);
-    reportUsage(
-        crashedServer,
-        reportsCopies ? newWrites(201) : newUsage(applicationId).setStoredBytes(201));
-    assertLease(2_001, 2_000);
-    assertThat(server.lastInventoryResponse.getQuotaExcessesList())
-        .extracting(
-            QuotaExcess::getApplicationId, QuotaExcess::getStoredBytes, QuotaExcess::getQuotaBytes)
-        .containsExactly(tuple(applicationId, 2_001L, 2_000L));
+    reportStoredBytes(server, 1_400);
+    assertOverQuota(false);
   }
 
   @Test
-  void serverThatReturnsFromTheDeadStillCounts() {
-    reportUsage(server, newWrites(1_001));
+  void copyOfAServerThatFailsTogetherWithTheLeaderCounts() {
+    committedBytes = 450;
+    reportStoredBytes(server, 450);
+    server.crash();
+    cluster.failOver();
+    cluster.runSeconds(15);
+    reportStoredBytes(cluster.servers.get(1), 450);
+
+    assertLease(450, 1_000);
+  }
+
+  @Test
+  void surplusCopyDoesNotCountIfItsServerRestartsBeforeReportingIt() {
+    FakeServer holder = cluster.servers.get(1);
+    committedBytes = 900;
+    reportStoredBytes(server, 900);
+    holder.terminate();
+    reportStoredBytes(holder, 450);
+    holder.start();
+    cluster.runSeconds(3);
+
+    assertLease(900, 1_000);
+  }
+
+  @Test
+  void deadServerCountsAgainWhenItReturns() {
+    reportStoredBytes(server, 1_800);
     server.silent = true;
     cluster.runSeconds(15);
     assertLease(0, 1_000);
     server.silent = false;
     cluster.runSeconds(3);
 
-    assertLease(1_001, 1_000);
-  }
-
-  @Test
-  void addedCopyDoesNotCountAlsoAfterItsServerHasRestarted() {
-    FakeServer otherServer = cluster.servers.get(1);
-    reportUsage(server, newWrites(900));
-    reportUsage(otherServer, newCopies(450));
-    assertLease(900, 1_000);
-
-    otherServer.terminate();
-    reportUsage(otherServer, newUsage(newShuffle(0, 50, 0, 450)));
-    otherServer.start();
-    cluster.runSeconds(3);
-    assertLease(950, 1_000);
-
-    cluster.failOver();
-    cluster.runSeconds(3);
-    assertLease(950, 1_000);
-  }
-
-  @Test
-  void copiesFromBeforeARestartExemptNoLaterWrites() {
-    reportUsage(server, newCopies(450));
-    server.terminate();
-    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
-    server.start();
-    cluster.runSeconds(3);
-    reportUsage(server, newUsage(newShuffle(0, 900, 0, 0).setDeletedBelowAttemptId(1)));
-
-    assertLease(900, 1_000);
+    assertLease(1_300, 1_000);
   }
 
   @Test
@@ -347,11 +253,11 @@ class ApplicationsTest {
     reportUsage(
         server,
         newUsage(applicationId)
-            .setStoredBytes(600)
+            .setStoredBytes(1_000)
             .addShuffles(ShuffleUsage.newBuilder().setShuffleId(3)));
     server.terminate();
     renewLease(applicationId, newDeletion(3, 10));
-    reportUsage(cluster.servers.get(1), newUsage(applicationId).setStoredBytes(600));
+    reportStoredBytes(cluster.servers.get(1), 1_000);
     server.start();
     cluster.time.runUntil(() -> server.lastInventoryResponse.getDeletionsCount() > 0);
 
@@ -359,240 +265,39 @@ class ApplicationsTest {
   }
 
   @Test
-  void diskThatReturnsAfterItsRepairDoesNotCountTwice() {
-    reportUsage(server, newWrites(900));
-    reportUsage(server, newWrites(450));
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    reportUsage(server, newUsage(newShuffle(0, 450, 0, 450)));
+  void applicationThatADeltaOmitsKeepsItsBytesAndGetsItsOrders() {
+    reportStoredBytes(server, 300);
+    server.silent = true;
+    committedBytes = 1_001;
+    renewLease(applicationId);
+    HeartbeatResponse response = sendEmptyDelta(0, server.lastInventoryResponse);
+    assertThat(response.getAcceptsInventoryDelta()).isTrue();
+    assertThat(response.getOverQuotaApplicationIdsList()).containsExactly(applicationId);
+    assertThat(describe("first").getStoredBytes()).isEqualTo(300);
 
-    assertLease(900, 1_000);
-  }
-
-  @Test
-  void bytesOfARemovedServerMakeNoLaterCopyCount() {
-    FakeServer addedServer = cluster.addServer();
-    reportUsage(server, newWrites(450));
-    removeServer(server);
-    renewLease(applicationId, newDeletion(0, 1));
-    reportUsage(addedServer, newUsage(newShuffle(0, 900, 0, 0).setDeletedBelowAttemptId(1)));
-    reportUsage(
-        cluster.servers.get(1), newUsage(newShuffle(0, 0, 450, 0).setDeletedBelowAttemptId(1)));
-
-    assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(900);
-  }
-
-  @Test
-  void writesToAServerThatHasLostADiskCount() {
-    reportUsage(server, newWrites(900));
-    reportUsage(server, newWrites(450));
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    reportUsage(server, newWrites(550));
-
-    assertLease(1_000, 1_000);
-  }
-
-  @Test
-  void onlyDiskOfAnApplicationThatReturnsWithARestartDoesNotCountTwice() {
-    reportUsage(server, newWrites(450));
-    reportUsage(server);
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    server.terminate();
-    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
-    server.start();
-    cluster.runSeconds(3);
-
-    assertLease(450, 1_000);
-  }
-
-  @Test
-  void replacingCopiesCountUntilTheyAreDeletedAndSurplusOnesNever() {
-    FakeServer holder = cluster.addServer();
-    reportUsage(server, newWrites(450));
-    server.crash();
-    cluster.runSeconds(15);
-    reportUsage(holder, newCopies(450));
-    reportUsage(cluster.servers.get(1), newCopies(200));
-    renewLease(applicationId, newDeletion(7, 1));
-    cluster.runSeconds(3);
-    assertLease(450, 1_500);
-
-    renewLease(applicationId, newDeletion(0, 1));
-    reportUsage(holder, newUsage(newShuffle(0, 0, 0, 0).setDeletedBelowAttemptId(1)));
-    assertLease(0, 1_500);
-  }
-
-  @Test
-  void earlierSurplusDoesNotReplaceADeadServersDeletedBlocks() {
-    cluster.addServer();
-    reportUsage(server, newWrites(450));
-    reportUsage(cluster.servers.get(1), newCopies(200));
-    server.crash();
-    cluster.runSeconds(15);
-    renewLease(applicationId, newDeletion(0, 1));
-    cluster.runSeconds(3);
-
-    assertLease(0, 1_500);
-  }
-
-  @Test
-  void deletionDuringARepairDoesNotExemptItsLaterCopies() {
-    FakeServer holder = cluster.addServer();
-    reportUsage(server, newWrites(450));
-    holder.underReplicatedBytes = 450;
-    server.crash();
-    cluster.runSeconds(15);
-    renewLease(applicationId, newDeletion(7, 1));
-    cluster.runSeconds(3);
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    holder.underReplicatedBytes = 0;
-    cluster.runSeconds(3);
-
-    assertLease(450, 1_500);
+    cluster.call(
+        leader ->
+            leader.applications.endApplication(
+                EndApplicationRequest.newBuilder().setApplicationId(applicationId).build()));
+    assertThat(sendEmptyDelta(1, response).getEndedApplicationIdsList())
+        .containsExactly(applicationId);
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 200})
-  void deletedBlocksThatADeadServerHasLostMakeNoCopyCount(int remainingBytes) {
-    FakeServer holder = cluster.addServer();
-    reportUsage(
-        server,
-        newUsage(newShuffle(0, remainingBytes, 0, 0), newShuffle(1, 450 - remainingBytes, 0, 0)));
-    reportUsage(cluster.servers.get(1), newCopies(100));
-    server.crash();
-    cluster.runSeconds(15);
-    reportUsage(holder, newCopies(remainingBytes));
-    renewLease(applicationId, newDeletion(1, 1));
-    reportUsage(server);
-    if (remainingBytes > 0) {
-      reportUsage(server, newUsage(newShuffle(0, 0, 0, remainingBytes)));
+  @ValueSource(strings = {"failover", "lost inventory", "mass deletion"})
+  void deltaThatTheLeaderCannotContinueIsRefused(String cause) {
+    reportStoredBytes(server, 300);
+    server.silent = true;
+    if (cause.equals("failover")) {
+      cluster.failOver();
+    } else if (cause.equals("mass deletion")) {
+      deleteShuffles(applicationId, Limits.MAX_RECENT_DELETIONS + 1);
     }
-    server.start();
-    cluster.runSeconds(3);
 
-    assertLease(remainingBytes, 1_500);
-  }
+    HeartbeatResponse response =
+        sendEmptyDelta(cause.equals("lost inventory") ? 1 : 0, server.lastInventoryResponse);
 
-  @Test
-  void copyOfARemovedServersBlocksCountsUnderANewLeader() {
-    cluster.addServer();
-    reportUsage(server, newWrites(450));
-    removeServer(server);
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    cluster.failOver();
-    cluster.runSeconds(3);
-
-    assertThat(renewLease(applicationId).getStoredBytes()).isEqualTo(450);
-  }
-
-  @Test
-  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
-  void copyOfAServerThatFailsTogetherWithTheLeaderCounts() {
-    reportUsage(server, newWrites(450));
-    server.crash();
-    cluster.failOver();
-    cluster.runSeconds(15);
-    reportUsage(cluster.servers.get(1), newCopies(450));
-
-    assertLease(450, 1_000);
-  }
-
-  @Test
-  @ExpectedToFail("a known issue; see journal/bug-repair-quota.md")
-  void surplusCopyDoesNotCountIfItsServerRestartsBeforeReportingIt() {
-    FakeServer holder = cluster.servers.get(1);
-    reportUsage(server, newWrites(450));
-    holder.terminate();
-    reportUsage(holder, newUsage(newShuffle(0, 0, 0, 450)));
-    holder.start();
-    cluster.runSeconds(3);
-
-    assertLease(450, 1_000);
-  }
-
-  @Test
-  void writesThatAServerDidNotReportBeforeItsRestartCount() {
-    server.terminate();
-    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
-    server.start();
-    cluster.runSeconds(3);
-
-    assertLease(450, 1_000);
-  }
-
-  @Test
-  void newLeaderCountsNoCopyIfNoServerIsAbsent() {
-    reportUsage(server, newWrites(900));
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    cluster.failOver();
-    cluster.runSeconds(3);
-
-    assertLease(900, 1_000);
-  }
-
-  @Test
-  void deletionMakesNoAddedCopyCount() {
-    reportUsage(server, newWrites(900));
-    reportUsage(cluster.servers.get(1), newCopies(450));
-    reportUsage(server, newUsage(newShuffle(0, 600, 0, 0).setDeletedBelowAttemptId(1)));
-
-    assertLease(600, 1_000);
-  }
-
-  @Test
-  void copyOfBlocksThatACrashLostCounts() {
-    reportUsage(server, newWrites(900));
-    server.crash();
-    reportUsage(server);
-    server.start();
-    reportUsage(cluster.servers.get(1), newCopies(900));
-
-    assertLease(900, 1_000);
-  }
-
-  @Test
-  void serverThatDiesBeforeItAppliesADeletionMakesNoLaterCopyCount() {
-    cluster.addServer();
-    reportUsage(server, newWrites(450));
-    server.crash();
-    renewLease(applicationId, newDeletion(0, 1));
-    cluster.runSeconds(15);
-    reportUsage(
-        cluster.servers.get(1), newUsage(newShuffle(0, 100, 100, 0).setDeletedBelowAttemptId(1)));
-
-    assertLease(100, 1_500);
-  }
-
-  @Test
-  void blocksOfAnUpgradedServerCountInARepairedShuffle() {
-    reportUsage(server, newUsage(applicationId).setStoredBytes(450));
-    reportUsage(cluster.servers.get(1), newUsage(newShuffle(0, 450, 200, 0)));
-    assertLease(900, 1_000);
-    server.terminate();
-    reportUsage(server, newUsage(newShuffle(0, 0, 0, 450)));
-    server.start();
-    cluster.runSeconds(3);
-
-    assertLease(900, 1_000);
-  }
-
-  @Test
-  void logHasTheSizesOfABoundedNumberOfRepairedShufflesUntilTheirDeletion() {
-    reportUsage(server, newWrites(1));
-    assertThat(countRepairedShuffles()).isZero();
-
-    reportUsage(
-        server,
-        newUsage(
-            IntStream.range(0, 10_500)
-                .mapToObj(id -> newShuffle(id, 1, 1, 0))
-                .toArray(ShuffleUsage.Builder[]::new)));
-    assertLease(10_500, 1_000);
-    assertThat(countRepairedShuffles()).isEqualTo(10_000);
-
-    removeServer(server);
-    deleteShuffles(applicationId, 10_500);
-    cluster.runSeconds(3);
-    assertThat(countRepairedShuffles()).isZero();
+    assertThat(response.getAcceptsInventoryDelta()).isFalse();
   }
 
   @Test
@@ -674,6 +379,35 @@ class ApplicationsTest {
         RegisterApplicationRequest.newBuilder().setRequestId(id).setExternalId(id));
   }
 
+  private void reportStoredBytes(FakeServer reporter, long storedBytes) {
+    reportUsage(reporter, newUsage(applicationId).setStoredBytes(storedBytes));
+  }
+
+  /** The whole inventories of {@link #reportUsage} have sequence 1. */
+  private HeartbeatResponse sendEmptyDelta(int earlierDeltaCount, HeartbeatResponse previous) {
+    Inventory delta =
+        Inventory.newBuilder()
+            .setBaseSequence(1 + earlierDeltaCount)
+            .setSequence(2 + earlierDeltaCount)
+            .setDeletionCursor(previous.getRecentDeletions().getCursor())
+            .build();
+    HeartbeatResponse.Builder response = HeartbeatResponse.newBuilder();
+    cluster.call(
+        leader ->
+            leader.applications.recordInventory(
+                server.serverId, server.incarnation, delta, response));
+    return response.build();
+  }
+
+  private void assertOverQuota(boolean expected) {
+    renewLease(applicationId);
+    cluster.runSeconds(3);
+    assertThat(
+            server.lastInventoryResponse.getOverQuotaApplicationIdsList().contains(applicationId))
+        .isEqualTo(describe("first").getOverQuota())
+        .isEqualTo(expected);
+  }
+
   private void assertLease(long expectedStoredBytes, long expectedQuotaBytes) {
     RenewLeaseResponse lease = renewLease(applicationId);
     assertThat(lease.getStoredBytes()).as("stored bytes").isEqualTo(expectedStoredBytes);
@@ -708,6 +442,7 @@ class ApplicationsTest {
             leader.renewLease(
                 RenewLeaseRequest.newBuilder()
                     .setApplicationId(id)
+                    .setCommittedBytes(committedBytes)
                     .addAllDeletions(List.of(deletions))
                     .build()));
   }
@@ -722,6 +457,7 @@ class ApplicationsTest {
   private void reportUsage(FakeServer reporter, ApplicationUsage.Builder... usages) {
     reporter.inventory =
         Inventory.newBuilder()
+            .setSequence(1)
             .addAllApplications(Stream.of(usages).map(ApplicationUsage.Builder::build).toList())
             .build();
     cluster.runSeconds(3);
@@ -744,35 +480,6 @@ class ApplicationsTest {
         leader ->
             leader.serverAdministration.removeServer(
                 RemoveServerRequest.newBuilder().setServer(removed.name).setForce(true).build()));
-  }
-
-  private int countRepairedShuffles() {
-    return readState().getApplications().iterator().next().getRepairedShufflesCount();
-  }
-
-  private static ShuffleUsage.Builder newShuffle(
-      int shuffleId, long pushedBytes, long copiedBytes, long recoveredBytes) {
-    return ShuffleUsage.newBuilder()
-        .setShuffleId(shuffleId)
-        .setStoredBytes(pushedBytes + copiedBytes + recoveredBytes)
-        .setPushedBytes(pushedBytes)
-        .setCopiedBytes(copiedBytes);
-  }
-
-  private ApplicationUsage.Builder newWrites(long byteCount) {
-    return newUsage(newShuffle(0, byteCount, 0, 0));
-  }
-
-  private ApplicationUsage.Builder newCopies(long byteCount) {
-    return newUsage(newShuffle(0, 0, byteCount, 0));
-  }
-
-  private ApplicationUsage.Builder newUsage(ShuffleUsage.Builder... shuffles) {
-    ApplicationUsage.Builder usage = newUsage(applicationId);
-    for (ShuffleUsage.Builder shuffle : shuffles) {
-      usage.addShuffles(shuffle).setStoredBytes(usage.getStoredBytes() + shuffle.getStoredBytes());
-    }
-    return usage;
   }
 
   private static ApplicationUsage.Builder newUsage(long id) {

@@ -380,7 +380,8 @@ public final class PushService {
         throw phase.acceptsPushes() ? newNoCreditException(byteCount) : phase.newRejection();
       }
       try {
-        return applications.appendPush(call, slices, payload.nioBuffer());
+        return store.append(
+            applicationId, slices, payload.nioBuffer(), call.getRequest().getSync());
       } catch (IllegalArgumentException e) {
         counters.add(Counter.CORRUPT_PUSHES, 1);
         throw new RpcException(ErrorCode.ERROR_CODE_CORRUPT_BLOCK, String.valueOf(e.getMessage()));

@@ -1,30 +1,22 @@
 package io.faro.server.request;
 
 import io.faro.core.ShuffleKey;
-import io.faro.storage.AppendResult;
 import io.faro.storage.BlockStore;
-import io.faro.storage.PayloadSlice;
 import io.faro.transport.Display;
 import io.faro.transport.WaitSum;
 import io.faro.transport.auth.Role;
-import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.Inventory;
-import io.faro.transport.proto.PushRequest;
 import io.faro.transport.proto.QuotaExcess;
 import io.faro.transport.proto.ShuffleDeletion;
-import io.faro.transport.proto.ShuffleUsage;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.RpcException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Authorizes requests, reports each application's usage and applies its deletions. Thread-safe. */
 public final class ApplicationTable {
@@ -38,7 +30,7 @@ public final class ApplicationTable {
   private final DeletionTable deletions = new DeletionTable();
   private final Set<Long> endedIds = new LinkedHashSet<>();
   private Map<Long, WaitSum> waitTimesByActiveId = new HashMap<>();
-  private final ByteOrigins origins = new ByteOrigins();
+  private final InventoryEncoder inventories = new InventoryEncoder();
   private volatile Map<Long, String> quotaErrorsById = Map.of();
 
   public ApplicationTable(BlockStore store) {
@@ -86,52 +78,13 @@ public final class ApplicationTable {
     }
   }
 
-  /** Stores a push, and records whether repair has sent it, whose surplus the quota exempts. */
-  public AppendResult appendPush(
-      Call<PushRequest, ?> call, List<PayloadSlice> slices, ByteBuffer payload) {
-    PushRequest request = call.getRequest();
-    boolean copied = request.getRepair() && !isFromApplication(call);
-    return origins.runAppend(
-        () -> {
-          AppendResult result =
-              store.append(request.getApplicationId(), slices, payload, request.getSync());
-          for (int index = 0; index < slices.size(); index++) {
-            PayloadSlice slice = slices.get(index);
-            long byteCount = result.slices().get(index).deleted() ? 0 : slice.byteCount();
-            origins.addBytes(
-                new ShuffleKey(request.getApplicationId(), slice.placement().shuffleId()),
-                new ByteOrigins.Origin(copied ? byteCount : 0, copied ? 0 : byteCount));
-          }
-          return result;
-        });
-  }
-
   /** Returns what the store holds, and the activity since the previous inventory. */
   public Inventory takeInventory() {
-    Map<Long, ApplicationUsage.Builder> usageById = new TreeMap<>();
-    takeActivity()
-        .forEach(
-            (id, times) ->
-                usageById.put(id, newUsage(id).setActive(true).setWaitTimes(times.toWaitTimes())));
-    origins.listShuffles(
-        store::listShuffles,
-        (stored, origin) -> {
-          ApplicationUsage.Builder usage =
-              usageById.computeIfAbsent(
-                  stored.shuffle().applicationId(), ApplicationTable::newUsage);
-          usage
-              .setStoredBytes(usage.getStoredBytes() + stored.storedBytes())
-              .addShuffles(
-                  ShuffleUsage.newBuilder()
-                      .setShuffleId(stored.shuffle().shuffleId())
-                      .setDeletedBelowAttemptId(stored.deletedBelowAttemptId())
-                      .setStoredBytes(stored.storedBytes())
-                      .setCopiedBytes(origin.copiedBytes())
-                      .setPushedBytes(origin.pushedBytes()));
-        });
-    Inventory.Builder inventory = Inventory.newBuilder().setDeletionCursor(deletions.getCursor());
-    usageById.values().forEach(inventory::addApplications);
-    return inventory.build();
+    Map<Long, WaitSum> activity = takeActivity();
+    return inventories
+        .encode(store.listShuffles(), activity)
+        .setDeletionCursor(deletions.getCursor())
+        .build();
   }
 
   /** Applies the coordinator's answer to an inventory. */
@@ -143,10 +96,14 @@ public final class ApplicationTable {
       store.deleteApplication(applicationId);
     }
     for (ShuffleDeletion deletion : response.getDeletionsList()) {
-      store.deleteShuffle(
-          new ShuffleKey(deletion.getApplicationId(), deletion.getShuffleId()),
-          deletion.getBelowAttemptId());
+      store.deleteShuffle(getShuffle(deletion), deletion.getBelowAttemptId());
     }
+    for (ShuffleDeletion deletion : response.getRecentDeletions().getDeletionsList()) {
+      if (inventories.wasStored(getShuffle(deletion))) {
+        store.deleteShuffle(getShuffle(deletion), deletion.getBelowAttemptId());
+      }
+    }
+    inventories.recordAnswer(response.getAcceptsInventoryDelta());
   }
 
   /** Call it when the other servers get the coordinator's answers, and this one does not. */
@@ -156,9 +113,6 @@ public final class ApplicationTable {
 
   private static Map<Long, String> describeQuotaErrors(HeartbeatResponse response) {
     Map<Long, String> errorsById = new HashMap<>();
-    for (long applicationId : response.getOverQuotaApplicationIdsList()) {
-      errorsById.put(applicationId, "application " + applicationId + " stores more than its quota");
-    }
     for (QuotaExcess excess : response.getQuotaExcessesList()) {
       errorsById.put(
           excess.getApplicationId(),
@@ -187,7 +141,7 @@ public final class ApplicationTable {
     return call.getSession().getPrincipal().role() == Role.APPLICATION;
   }
 
-  private static ApplicationUsage.Builder newUsage(long applicationId) {
-    return ApplicationUsage.newBuilder().setApplicationId(applicationId);
+  private static ShuffleKey getShuffle(ShuffleDeletion deletion) {
+    return new ShuffleKey(deletion.getApplicationId(), deletion.getShuffleId());
   }
 }

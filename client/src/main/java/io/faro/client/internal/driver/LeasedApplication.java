@@ -10,6 +10,7 @@ import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
@@ -67,6 +68,7 @@ public final class LeasedApplication implements Application {
   private final ApplicationRegistrar registrar;
   private final Owner owner;
   private final Deque<Deletion> deletions = new ArrayDeque<>();
+  private final CommittedBytes committedBytes = new CommittedBytes();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile ClusterView view =
       new ClusterView(
@@ -127,12 +129,23 @@ public final class LeasedApplication implements Application {
   }
 
   @Override
+  public void recordCommit(int shuffleId, Durability durability, long attemptId, long byteCount) {
+    if (attemptId < 0 || byteCount < 0) {
+      throw new IllegalArgumentException(
+          "attemptId and byteCount must not be negative, got %d and %d"
+              .formatted(attemptId, byteCount));
+    }
+    committedBytes.recordCommit(shuffleId, durability, attemptId, byteCount);
+  }
+
+  @Override
   public CompletableFuture<Void> deleteShuffle(int shuffleId, long belowAttemptId) {
     if (shuffleId < 0 || belowAttemptId < 0) {
       throw new IllegalArgumentException(
           "shuffleId and belowAttemptId must not be negative, got %d and %d"
               .formatted(shuffleId, belowAttemptId));
     }
+    committedBytes.recordDeletion(shuffleId, belowAttemptId);
     Deletion deletion =
         new Deletion(
             ShuffleDeletion.newBuilder()
@@ -303,6 +316,7 @@ public final class LeasedApplication implements Application {
         .setClusterId(credential.getClusterId())
         .setApplicationId(getApplicationId())
         .setKnownMapVersion(view.clusterMap().getVersion())
+        .setCommittedBytes(committedBytes.getTotalBytes())
         .setAcceptsMapDelta(true);
   }
 

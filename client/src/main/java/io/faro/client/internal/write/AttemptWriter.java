@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,8 @@ public final class AttemptWriter implements MapWriter {
   private final int maxSliceBytes;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final List<SealedBuffer> sealedBuffers = new ArrayList<>();
+
+  private final Consumer<MapCommit> commitListener;
 
   /** Has the attempt's plan, which is fixed by the first write. */
   private ShuffleHandle handle;
@@ -70,7 +73,9 @@ public final class AttemptWriter implements MapWriter {
       Pusher pusher,
       WriteMemory memory,
       ShuffleHandle handle,
-      long attemptId) {
+      long attemptId,
+      Consumer<MapCommit> commitListener) {
+    this.commitListener = commitListener;
     ClientSettings settings = servers.getContext().settings();
     this.pusher = pusher;
     this.allocator = servers.getContext().network().getAllocator();
@@ -163,7 +168,9 @@ public final class AttemptWriter implements MapWriter {
               try {
                 if (failure == null) {
                   ended.complete(null);
-                  result.complete(newCommit());
+                  MapCommit commit = newCommit();
+                  commitListener.accept(commit);
+                  result.complete(commit);
                 } else {
                   abort(String.valueOf(failure.getMessage()));
                   result.completeExceptionally(failure);
