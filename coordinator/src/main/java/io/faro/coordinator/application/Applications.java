@@ -35,6 +35,9 @@ import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.WaitEntry;
 import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.RpcException;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -73,7 +76,8 @@ public final class Applications {
   private final Deletions deletions;
   private final Quota quota;
   private final SummaryLog summaryLog;
-  private final Map<Long, ApplicationActivity> runningById = new LinkedHashMap<>();
+  private final Long2ObjectMap<ApplicationActivity> runningById =
+      new Long2ObjectLinkedOpenHashMap<>();
   private final Map<Long, ApplicationActivity> endedById = new LinkedHashMap<>();
   private final Map<ByteString, ApplicationActivity> runningByRequestDigest = new HashMap<>();
   private final Map<Integer, ServerUsage> usageByServerId = new HashMap<>();
@@ -198,23 +202,7 @@ public final class Applications {
     for (ApplicationUsage row : inventory.getApplicationsList()) {
       recordRow(usage, row, wasAbsent || restarted, response);
     }
-    usage.visitApplications(
-        application -> {
-          if (!application.isRunning()) {
-            response.addEndedApplicationIds(application.getId());
-          } else if (wasAbsent) {
-            application.renewLease(leaseClock.getMillis());
-          }
-          if (quota.isExceededBy(application)) {
-            response
-                .addOverQuotaApplicationIds(application.getId())
-                .addQuotaExcesses(
-                    QuotaExcess.newBuilder()
-                        .setApplicationId(application.getId())
-                        .setStoredBytes(quota.getUsageBytes(application))
-                        .setQuotaBytes(quota.getBytes()));
-          }
-        });
+    addOrders(usage, wasAbsent, response);
     if (complete) {
       deletions.recordApplied(serverId, inventory, response.getDeletionsList());
     }
@@ -233,23 +221,63 @@ public final class Applications {
       ApplicationUsage row,
       boolean returned,
       HeartbeatResponse.Builder response) {
-    ApplicationActivity application = findOrAdopt(row.getApplicationId());
-    if (application == null) {
-      application = endedById.get(row.getApplicationId());
-      if (application == null || !usage.hasListed(application)) {
-        response.addEndedApplicationIds(row.getApplicationId());
-      }
-    } else {
-      List<ShuffleDeletion> missed = deletions.findMissed(row);
-      response.addAllDeletions(missed);
-      // The deletions change the row, so the next inventory has it again.
-      usage.setStoredBytes(application, returned && !missed.isEmpty() ? 0 : row.getStoredBytes());
-      if (row.getActive()) {
-        application.renewLease(leaseClock.getMillis());
+    long applicationId = row.getApplicationId();
+    List<ShuffleDeletion> missed = deletions.findMissed(row);
+    response.addAllDeletions(missed);
+    // The deletions change its shuffles, so the next inventory has the application again.
+    long storedBytes = returned && !missed.isEmpty() ? 0 : row.getStoredBytes();
+    recordBytes(usage, applicationId, storedBytes, row.getActive(), response);
+    if (row.hasWaitTimes()) {
+      ApplicationActivity application =
+          runningById.getOrDefault(applicationId, endedById.get(applicationId));
+      if (application != null) {
+        application.addWaitTimes(row.getWaitTimes(), clock.getMillis());
       }
     }
-    if (application != null && row.hasWaitTimes()) {
-      application.addWaitTimes(row.getWaitTimes(), clock.getMillis());
+  }
+
+  private void recordBytes(
+      ServerUsage usage,
+      long applicationId,
+      long storedBytes,
+      boolean active,
+      HeartbeatResponse.Builder response) {
+    ApplicationActivity application = findOrAdopt(applicationId);
+    if (application == null) {
+      usage.getApplicationIds().remove(applicationId);
+      response.addEndedApplicationIds(applicationId);
+      return;
+    }
+    usage.setStoredBytes(application, storedBytes);
+    if (active) {
+      application.renewLease(leaseClock.getMillis());
+    }
+  }
+
+  /**
+   * Covers the applications that a delta omits too. With {@code wasAbsent}, renews their leases.
+   */
+  private void addOrders(ServerUsage usage, boolean wasAbsent, HeartbeatResponse.Builder response) {
+    for (LongIterator iterator = usage.getApplicationIds().iterator(); iterator.hasNext(); ) {
+      long applicationId = iterator.nextLong();
+      ApplicationActivity application = runningById.get(applicationId);
+      if (application == null) {
+        iterator.remove();
+        response.addEndedApplicationIds(applicationId);
+        continue;
+      }
+      if (wasAbsent) {
+        application.renewLease(leaseClock.getMillis());
+      }
+      if (quota.isExceededBy(application)) {
+        response
+            .addOverQuotaApplicationIds(applicationId)
+            .addQuotaExcesses(
+                QuotaExcess.newBuilder()
+                    .setApplicationId(applicationId)
+                    .setStoredBytes(quota.getUsageBytes(application))
+                    .setQuotaBytes(quota.getBytes()));
+      }
     }
   }
 
@@ -415,7 +443,7 @@ public final class Applications {
   }
 
   private ServerUsage getUsage(int serverId) {
-    return usageByServerId.computeIfAbsent(serverId, id -> new ServerUsage());
+    return usageByServerId.computeIfAbsent(serverId, id -> new ServerUsage(runningById::get));
   }
 
   /**

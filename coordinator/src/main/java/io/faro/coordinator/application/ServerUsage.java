@@ -1,63 +1,62 @@
 package io.faro.coordinator.application;
 
 import io.faro.transport.proto.Inventory;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Consumer;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The bytes that one server stores of each application, which it adds to their totals. */
 final class ServerUsage {
-  /** Mutable, so that a report creates no long-lived object. */
-  private static final class Share {
-    long storedBytes;
-  }
+  private final LongFunction<@Nullable ApplicationActivity> findRunning;
 
-  private final Map<ApplicationActivity, Share> sharesByApplication = new LinkedHashMap<>();
+  /** Primitive, because a fleet has millions of entries, which would lengthen each GC pause. */
+  private final Long2LongMap storedBytesById = new Long2LongOpenHashMap();
 
-  /** Of the last inventory after which the shares were complete; 0 if they are not. */
+  /** Of the last inventory after which the entries were complete; 0 if they are not. */
   private long incarnation;
 
   private long sequence;
   private boolean counted = true;
   private boolean stopped;
 
+  ServerUsage(LongFunction<@Nullable ApplicationActivity> findRunning) {
+    this.findRunning = findRunning;
+  }
+
   /** Returns whether the server has made a planned stop since its report, and so serves nothing. */
   boolean isStopped() {
     return stopped;
-  }
-
-  boolean isOfIncarnation(long reportingIncarnation) {
-    return incarnation == reportingIncarnation;
   }
 
   void setStopped(boolean newStopped) {
     stopped = newStopped;
   }
 
-  /** Sets whether the shares count. Those of a server whose blocks repair replaces do not. */
+  boolean isOfIncarnation(long reportingIncarnation) {
+    return incarnation == reportingIncarnation;
+  }
+
+  /** Sets whether the bytes count. Those of a server whose blocks repair replaces do not. */
   void setCounted(boolean newCounted) {
     if (counted != newCounted) {
       counted = newCounted;
-      sharesByApplication.forEach(
-          (application, share) ->
-              application.addStoredBytes(counted ? share.storedBytes : -share.storedBytes));
+      addToTotals(counted ? 1 : -1);
     }
   }
 
   /**
-   * Prepares for the rows of {@code inventory}, and returns whether the shares are complete with
+   * Prepares for the rows of {@code inventory}, and returns whether the entries are complete with
    * them. They are not after a delta whose base this leader lacks.
    */
   boolean startInventory(long reportingIncarnation, Inventory inventory) {
     boolean whole = inventory.getBaseSequence() == 0;
     boolean complete =
         whole || (reportingIncarnation == incarnation && inventory.getBaseSequence() == sequence);
-    if (whole && counted) {
-      sharesByApplication.forEach(
-          (application, share) -> application.addStoredBytes(-share.storedBytes));
-    }
     if (whole) {
-      sharesByApplication.clear();
+      addToTotals(counted ? -1 : 0);
+      storedBytesById.clear();
     }
     incarnation = complete ? reportingIncarnation : 0;
     sequence = inventory.getSequence();
@@ -66,26 +65,26 @@ final class ServerUsage {
   }
 
   void setStoredBytes(ApplicationActivity application, long storedBytes) {
-    Share share = sharesByApplication.computeIfAbsent(application, key -> new Share());
+    long previousBytes = storedBytesById.put(application.getId(), storedBytes);
     if (counted) {
-      application.addStoredBytes(storedBytes - share.storedBytes);
+      application.addStoredBytes(storedBytes - previousBytes);
     }
-    share.storedBytes = storedBytes;
   }
 
-  /** Returns whether the last whole inventory, or a delta since, has listed {@code application}. */
-  boolean hasListed(ApplicationActivity application) {
-    return sharesByApplication.containsKey(application);
+  /**
+   * Returns a view of the ids in the last whole inventory and the deltas since. The caller removes
+   * those of ended applications.
+   */
+  LongSet getApplicationIds() {
+    return storedBytesById.keySet();
   }
 
-  /** Passes each listed application to {@code action}, and forgets those that have ended. */
-  void visitApplications(Consumer<ApplicationActivity> action) {
-    sharesByApplication
-        .keySet()
-        .removeIf(
-            application -> {
-              action.accept(application);
-              return !application.isRunning();
-            });
+  private void addToTotals(int factor) {
+    for (Long2LongMap.Entry entry : storedBytesById.long2LongEntrySet()) {
+      ApplicationActivity application = findRunning.apply(entry.getLongKey());
+      if (application != null) {
+        application.addStoredBytes(factor * entry.getLongValue());
+      }
+    }
   }
 }

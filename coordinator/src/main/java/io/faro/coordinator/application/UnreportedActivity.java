@@ -49,7 +49,7 @@ final class UnreportedActivity {
     }
     expired.removeIf(
         application ->
-            usage.hasListed(application)
+            usage.getApplicationIds().contains(application.getId())
                 || Math.abs(reportMillis - application.getDriverHeardMillis())
                     <= getMarginMillis());
   }
