@@ -202,6 +202,14 @@ public final class Applications {
     for (ApplicationUsage row : inventory.getApplicationsList()) {
       recordRow(usage, row, wasAbsent || restarted, response);
     }
+    for (int index = 0; index < inventory.getChangedIdsCount(); index++) {
+      recordBytes(
+          usage,
+          inventory.getChangedIds(index),
+          inventory.getChangedStoredBytes(index),
+          inventory.getChangedActive(index),
+          response);
+    }
     addOrders(usage, wasAbsent, response);
     if (complete) {
       deletions.recordApplied(serverId, inventory, response.getDeletionsList());

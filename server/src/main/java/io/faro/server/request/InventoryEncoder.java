@@ -6,6 +6,7 @@ import io.faro.transport.WaitSum;
 import io.faro.transport.proto.ApplicationUsage;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.ShuffleUsage;
+import io.faro.transport.proto.WaitTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,12 +33,17 @@ final class InventoryEncoder {
       ShuffleKey key = stored.shuffle();
       currentShuffles.put(key, stored);
       storedBytesById.merge(key.applicationId(), stored.storedBytes(), Long::sum);
-      if (!stored.equals(baseShuffles.get(key))) {
-        getRow(rowsById, key.applicationId())
-            .addShuffles(
-                ShuffleUsage.newBuilder()
-                    .setShuffleId(key.shuffleId())
-                    .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
+      StoredShuffle base = baseShuffles.get(key);
+      if (stored.equals(base)) {
+        continue;
+      }
+      ApplicationUsage.Builder row = getRow(rowsById, key.applicationId());
+      // A store that has forgotten a deletion needs it again, as for a new shuffle.
+      if (base == null || stored.deletedBelowAttemptId() < base.deletedBelowAttemptId()) {
+        row.addShuffles(
+            ShuffleUsage.newBuilder()
+                .setShuffleId(key.shuffleId())
+                .setDeletedBelowAttemptId(stored.deletedBelowAttemptId()));
       }
     }
     baseShuffles.keySet().stream()
@@ -48,8 +54,7 @@ final class InventoryEncoder {
             .setBaseSequence(lastAccepted ? lastSequence : 0)
             .setSequence(++lastSequence);
     rowsById.forEach(
-        (id, row) ->
-            inventory.addApplications(row.setStoredBytes(storedBytesById.getOrDefault(id, 0L))));
+        (id, row) -> addRow(inventory, row.setStoredBytes(storedBytesById.getOrDefault(id, 0L))));
     lastShuffles = currentShuffles;
     lastAccepted = false;
     return inventory;
@@ -63,6 +68,19 @@ final class InventoryEncoder {
   /** Returns whether the store had {@code shuffle} at the last inventory. */
   boolean wasStored(ShuffleKey shuffle) {
     return lastShuffles.containsKey(shuffle);
+  }
+
+  private static void addRow(Inventory.Builder inventory, ApplicationUsage.Builder row) {
+    if (inventory.getBaseSequence() == 0
+        || row.getShufflesCount() > 0
+        || !row.getWaitTimes().equals(WaitTimes.getDefaultInstance())) {
+      inventory.addApplications(row);
+    } else {
+      inventory
+          .addChangedIds(row.getApplicationId())
+          .addChangedStoredBytes(row.getStoredBytes())
+          .addChangedActive(row.getActive());
+    }
   }
 
   private static ApplicationUsage.Builder getRow(

@@ -30,7 +30,12 @@ class InventoryEncoderTest {
     Inventory delta =
         encoder
             .encode(
-                List.of(shuffles.get(0), newShuffle(1, 1, 25), shuffles.get(2), shuffles.get(3)),
+                List.of(
+                    shuffles.get(0),
+                    newShuffle(1, 1, 25),
+                    shuffles.get(2),
+                    shuffles.get(3),
+                    newShuffle(5, 0, 3)),
                 Map.of(2L, new WaitSum()))
             .build();
 
@@ -40,7 +45,10 @@ class InventoryEncoderTest {
             ApplicationUsage::getApplicationId,
             ApplicationUsage::getStoredBytes,
             ApplicationUsage::getShufflesCount)
-        .containsExactly(tuple(1L, 35L, 1), tuple(2L, 5L, 0), tuple(4L, 0L, 0));
+        .containsExactly(tuple(5L, 3L, 1));
+    assertThat(delta.getChangedIdsList()).containsExactly(1L, 2L, 4L);
+    assertThat(delta.getChangedStoredBytesList()).containsExactly(35L, 5L, 0L);
+    assertThat(delta.getChangedActiveList()).containsExactly(false, true, false);
   }
 
   @Test

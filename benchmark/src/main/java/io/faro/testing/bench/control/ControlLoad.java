@@ -19,7 +19,6 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.Inventory;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.ShuffleUsage;
-import io.faro.transport.proto.WaitTimes;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
@@ -46,6 +45,9 @@ final class ControlLoad implements AutoCloseable {
   private static final int THREAD_COUNT = 4;
   private static final long SHUFFLE_BYTES = 1L << 28;
   private static final int SHUFFLES_PER_APPLICATION = 2;
+
+  /** A client reports its waits to one server at a time. */
+  private static final int ROWS_PER_WAIT_REPORT = 20;
 
   /**
    * One application start, timed from its arrival, so it includes connecting and authenticating.
@@ -168,27 +170,44 @@ final class ControlLoad implements AutoCloseable {
   }
 
   /**
-   * Returns the rows of a share of the running applications that differs by server. Each is active,
-   * and its last shuffle grows, so a delta omits only its other shuffles.
+   * Returns the rows of a share of the running applications that differs by server. Each is active
+   * and grows, so a delta omits none.
+   *
+   * @param maxReportedId for a delta, the highest id of its base; otherwise 0
    */
-  Inventory.Builder newInventory(int serverId, boolean delta) {
+  Inventory.Builder newInventory(int serverId, long maxReportedId) {
     Inventory.Builder inventory = Inventory.newBuilder();
     int stride = Math.max(1, applicationCount / applicationsPerServer);
     long storedBytes = SHUFFLES_PER_APPLICATION * SHUFFLE_BYTES + arrivalCount.get();
     for (SyntheticApplication application : applications) {
-      if ((application.getId() + serverId) % stride == 0) {
-        ApplicationUsage.Builder usage =
-            inventory
-                .addApplicationsBuilder()
-                .setApplicationId(application.getId())
-                .setStoredBytes(storedBytes)
-                .setActive(true)
-                .setWaitTimes(WaitTimes.getDefaultInstance());
-        IntStream.range(delta ? SHUFFLES_PER_APPLICATION - 1 : 0, SHUFFLES_PER_APPLICATION)
-            .forEach(id -> usage.addShuffles(ShuffleUsage.newBuilder().setShuffleId(id)));
+      long id = application.getId();
+      if ((id + serverId) % stride != 0) {
+        continue;
       }
+      boolean reported = id <= maxReportedId;
+      boolean reportsWaits = (id / stride + serverId) % ROWS_PER_WAIT_REPORT == 0;
+      if (reported && !reportsWaits) {
+        inventory.addChangedIds(id).addChangedStoredBytes(storedBytes).addChangedActive(true);
+        continue;
+      }
+      ApplicationUsage.Builder usage =
+          inventory
+              .addApplicationsBuilder()
+              .setApplicationId(id)
+              .setStoredBytes(storedBytes)
+              .setActive(true);
+      usage.getWaitTimesBuilder().setFetchMillis(reportsWaits ? 1 : 0);
+      IntStream.range(0, reported ? 0 : SHUFFLES_PER_APPLICATION)
+          .forEach(
+              shuffleId -> usage.addShuffles(ShuffleUsage.newBuilder().setShuffleId(shuffleId)));
     }
     return inventory;
+  }
+
+  /** Returns the id of the application that was registered last; 0 before the first. */
+  long getLastApplicationId() {
+    SyntheticApplication last = applications.peekLast();
+    return last == null ? 0 : last.getId();
   }
 
   /**

@@ -33,6 +33,7 @@ final class SyntheticServer {
   private boolean resendAtOnce;
   private boolean inventoryRequested;
   private long inventorySequence;
+  private long maxReportedId;
   private boolean deltaAccepted;
   private DeletionCursor deletionCursor = DeletionCursor.getDefaultInstance();
 
@@ -102,10 +103,11 @@ final class SyntheticServer {
     HeartbeatRequest.Builder request = heartbeat.clone();
     if (inventoryRequested) {
       request.setInventory(
-          load.newInventory(heartbeat.getServerId(), deltaAccepted)
+          load.newInventory(heartbeat.getServerId(), deltaAccepted ? maxReportedId : 0)
               .setBaseSequence(deltaAccepted ? inventorySequence : 0)
               .setSequence(++inventorySequence)
               .setDeletionCursor(deletionCursor));
+      maxReportedId = load.getLastApplicationId();
     }
     load.call(client, Methods.HEARTBEAT, request.build()).thenAccept(this::handleResponse);
   }
