@@ -23,6 +23,7 @@ import io.faro.coordinator.upgrade.Preflight;
 import io.faro.coordinator.upgrade.UpcomingServers;
 import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.coordinator.upgrade.UpgradeController;
+import io.faro.core.Hashing;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.KeyRing;
@@ -166,7 +167,7 @@ final class Leader {
     if (request.hasInventory()
         && applications.recordInventory(
             request.getServerId(), request.getIncarnation(), request.getInventory(), response)) {
-      activity.scheduleInventory(clock.getMillis() + membership.getInventoryIntervalMillis());
+      activity.scheduleInventory(computeNextInventoryMillis(request.getServerId()));
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
     return response
@@ -234,6 +235,18 @@ final class Leader {
         .setOverQuotaApplicationCount(applications.countOverQuota())
         .setDisksFull(fleetLoad.disksFull())
         .build();
+  }
+
+  /** Each server has its own phase in the interval, so that those that joined together spread. */
+  private long computeNextInventoryMillis(int serverId) {
+    long intervalMillis = membership.getInventoryIntervalMillis();
+    if (intervalMillis <= ServerActivity.HEARTBEAT_INTERVAL_MILLIS) {
+      return clock.getMillis();
+    }
+    // An inventory is requested up to one heartbeat before its time.
+    long earliestMillis = clock.getMillis() + ServerActivity.HEARTBEAT_INTERVAL_MILLIS + 1;
+    return earliestMillis
+        + Math.floorMod(Hashing.combine(0, serverId) - earliestMillis, intervalMillis);
   }
 
   private RenewLeaseResponse describeLease(RenewLeaseRequest request) {

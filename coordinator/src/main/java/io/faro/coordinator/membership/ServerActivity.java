@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader has heard from one incarnation of a server. It is not replicated. */
 public final class ServerActivity {
-  private static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
+  public static final long HEARTBEAT_INTERVAL_MILLIS = 1_000;
   private static final long LIVE_MILLIS = 3 * HEARTBEAT_INTERVAL_MILLIS;
 
   private static final long MIN_RATE_SAMPLE_MILLIS = 900;
