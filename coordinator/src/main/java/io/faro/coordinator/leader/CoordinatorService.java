@@ -1,5 +1,10 @@
 package io.faro.coordinator.leader;
 
+import io.faro.transport.proto.HeartbeatResponse;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.rpc.Call;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import com.google.protobuf.MessageLite;
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.membership.ServerChannel;
@@ -61,6 +66,7 @@ public final class CoordinatorService {
   private final Supplier<KeyRing> keyRing;
   private final ReplicatedLog log;
   private final CoordinatorGroup group;
+  private final Map<Session, HeartbeatChannel> channelsBySession = new ConcurrentHashMap<>();
   private @Nullable Leader leader;
   private long leaderTerm;
 
@@ -109,14 +115,7 @@ public final class CoordinatorService {
 
   private void serveCluster(RpcService service) {
     addHandler(service, Methods.REGISTER_SERVER, Leader::registerServer);
-    service.handle(
-        Methods.HEARTBEAT,
-        call ->
-            call.completeWith(
-                submitOperation(
-                    current ->
-                        current.handleHeartbeat(
-                            call.getRequest(), new SessionChannel(call.getSession())))));
+    service.handle(Methods.HEARTBEAT, this::receiveHeartbeat);
     addHandler(
         service,
         Methods.GET_CLUSTER_MAP,
@@ -142,6 +141,25 @@ public final class CoordinatorService {
                   batchingExecutor,
                   current -> current.applications.endApplication(call.getRequest())));
         });
+  }
+
+  /** Runs on the session's I/O thread. */
+  private void receiveHeartbeat(Call<HeartbeatRequest, HeartbeatResponse> call) {
+    HeartbeatChannel channel = getChannel(call.getSession());
+    channel.recordArrival();
+    call.completeWith(
+        submitOperation(current -> current.handleHeartbeat(call.getRequest(), channel))
+            .whenComplete((response, failure) -> channel.recordAnswer()));
+  }
+
+  private HeartbeatChannel getChannel(Session session) {
+    HeartbeatChannel channel = channelsBySession.get(session);
+    if (channel == null) {
+      channel = new HeartbeatChannel(platform, session);
+      channelsBySession.put(session, channel);
+      session.getCloseFuture().thenRun(() -> channelsBySession.remove(session));
+    }
+    return channel;
   }
 
   private void serveAdministration(RpcService service) {
@@ -290,15 +308,4 @@ public final class CoordinatorService {
             .build());
   }
 
-  private record SessionChannel(Session session) implements ServerChannel {
-    @Override
-    public boolean isOpen() {
-      return session.isOpen();
-    }
-
-    @Override
-    public void requestHeartbeat() {
-      session.sendNotification(Methods.HEARTBEAT_REQUESTED, Empty.getDefaultInstance());
-    }
-  }
 }

@@ -80,7 +80,8 @@ public final class ServerActivity {
   }
 
   long getSilenceMillis(long nowMillis) {
-    return nowMillis - lastHeardMillis;
+    long silenceMillis = nowMillis - lastHeardMillis;
+ return channel != null && channel.isOpen() ? Math.min(silenceMillis, channel.getIdleMillis()) : silenceMillis;
   }
 
   /** Returns whether the last heartbeat is recent and its connection is still open. */

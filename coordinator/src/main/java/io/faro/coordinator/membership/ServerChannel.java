@@ -4,5 +4,11 @@ package io.faro.coordinator.membership;
 public interface ServerChannel {
   boolean isOpen();
 
+  /**
+   * Returns the time since a heartbeat was last answered, or 0 while one is unanswered: the server
+   * sends the next one only after the answer.
+   */
+  long getIdleMillis();
+
   void requestHeartbeat();
 }

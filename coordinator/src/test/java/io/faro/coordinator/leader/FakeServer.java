@@ -203,6 +203,11 @@ final class FakeServer {
           }
 
           @Override
+ public long getIdleMillis() {
+ return Long.MAX_VALUE;
+}
+
+          @Override
           public void requestHeartbeat() {
             cluster.time.execute(() -> sendRequest());
           }
