@@ -42,8 +42,8 @@ final class Deletions {
   /** The server's last inventory needed no deletion up to this sequence number. */
   private final Map<Integer, Long> appliedSequencesByServerId = new HashMap<>();
 
-  /** The last {@link Limits#MAX_RECENT_DELETIONS} keys, by sequence number. */
-  private final NavigableMap<Long, Key> recentKeys = new TreeMap<>();
+  /** The last {@link Limits#MAX_RECENT_DELETIONS} deletions, by sequence number. */
+  private final NavigableMap<Long, ShuffleDeletion> recentDeletions = new TreeMap<>();
 
   private final long sequenceId;
   private long lastSequence;
@@ -54,10 +54,7 @@ final class Deletions {
     this.writer = writer;
     this.state = writer.getState();
     for (ApplicationRecord application : state.getApplications()) {
-      long applicationId = application.getApplicationId();
-      for (int shuffleId : state.getDeletions(applicationId).keySet()) {
-        appendKey(new Key(applicationId, shuffleId));
-      }
+      state.getDeletions(application.getApplicationId()).values().forEach(this::appendDeletion);
     }
   }
 
@@ -68,11 +65,12 @@ final class Deletions {
     for (ShuffleDeletion deletion : deletions) {
       ShuffleDeletion existing = state.getDeletions(applicationId).get(deletion.getShuffleId());
       if (existing == null || existing.getBelowAttemptId() < deletion.getBelowAttemptId()) {
-        Key key = new Key(applicationId, deletion.getShuffleId());
-        appendKey(key);
-        writer.write(
-            Change.newBuilder()
-                .setPutDeletion(toMessage(key).setBelowAttemptId(deletion.getBelowAttemptId())));
+        ShuffleDeletion recorded =
+            toMessage(new Key(applicationId, deletion.getShuffleId()))
+                .setBelowAttemptId(deletion.getBelowAttemptId())
+                .build();
+        appendDeletion(recorded);
+        writer.write(Change.newBuilder().setPutDeletion(recorded));
       }
     }
   }
@@ -116,16 +114,10 @@ final class Deletions {
 
   /** Returns the recent deletions after {@code cursor}. */
   RecentDeletions.Builder listRecent(DeletionCursor cursor) {
-    RecentDeletions.Builder recent = RecentDeletions.newBuilder();
     long index = cursor.getSequenceId() == sequenceId ? cursor.getIndex() : 0;
-    for (Key key : recentKeys.tailMap(index, false).values()) {
-      ShuffleDeletion deletion = state.getDeletions(key.applicationId).get(key.shuffleId);
-      if (deletion != null) {
-        recent.addDeletions(deletion);
-      }
-    }
-    return recent.setCursor(
-        DeletionCursor.newBuilder().setSequenceId(sequenceId).setIndex(lastSequence));
+    return RecentDeletions.newBuilder()
+        .addAllDeletions(recentDeletions.tailMap(index, false).values())
+        .setCursor(DeletionCursor.newBuilder().setSequenceId(sequenceId).setIndex(lastSequence));
   }
 
   /** Must precede the removal of the application from the state, which removes its deletions. */
@@ -140,11 +132,12 @@ final class Deletions {
     appliedSequencesByServerId.remove(serverId);
   }
 
-  private void appendKey(Key key) {
+  private void appendDeletion(ShuffleDeletion deletion) {
+    Key key = new Key(deletion.getApplicationId(), deletion.getShuffleId());
     sequencesByKey.remove(key);
     sequencesByKey.put(key, ++lastSequence);
-    recentKeys.put(lastSequence, key);
-    recentKeys.remove(lastSequence - Limits.MAX_RECENT_DELETIONS);
+    recentDeletions.put(lastSequence, deletion);
+    recentDeletions.remove(lastSequence - Limits.MAX_RECENT_DELETIONS);
   }
 
   private void forgetOldest(int deletionCount) {

@@ -1,13 +1,7 @@
 package io.faro.coordinator.leader;
 
-import io.faro.transport.proto.HeartbeatResponse;
-import io.faro.transport.proto.HeartbeatRequest;
-import io.faro.transport.rpc.Call;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import com.google.protobuf.MessageLite;
 import io.faro.coordinator.config.CoordinatorSettings;
-import io.faro.coordinator.membership.ServerChannel;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.ReplicatedLog;
@@ -25,9 +19,12 @@ import io.faro.transport.proto.CheckVersionRequest;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.HeartbeatRequest;
+import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.RpcError;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.VerifyRequest;
+import io.faro.transport.rpc.Call;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
@@ -35,8 +32,10 @@ import io.faro.transport.rpc.RpcException;
 import io.faro.transport.rpc.RpcService;
 import io.faro.transport.rpc.Session;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -307,5 +306,4 @@ public final class CoordinatorService {
             .setLeaderAddress(leaderAddress)
             .build());
   }
-
 }

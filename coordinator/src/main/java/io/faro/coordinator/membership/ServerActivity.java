@@ -81,7 +81,9 @@ public final class ServerActivity {
 
   long getSilenceMillis(long nowMillis) {
     long silenceMillis = nowMillis - lastHeardMillis;
- return channel != null && channel.isOpen() ? Math.min(silenceMillis, channel.getIdleMillis()) : silenceMillis;
+    return channel != null && channel.isOpen()
+        ? Math.min(silenceMillis, channel.getIdleMillis())
+        : silenceMillis;
   }
 
   /** Returns whether the last heartbeat is recent and its connection is still open. */

@@ -6,9 +6,11 @@ public interface ServerChannel {
 
   /**
    * Returns the time since a heartbeat was last answered, or 0 while one is unanswered: the server
-   * sends the next one only after the answer.
+   * sends the next one only after the answer. By default the channel does not know.
    */
-  long getIdleMillis();
+  default long getIdleMillis() {
+    return Long.MAX_VALUE;
+  }
 
   void requestHeartbeat();
 }

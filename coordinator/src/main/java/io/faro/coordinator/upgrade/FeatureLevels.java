@@ -66,9 +66,11 @@ public final class FeatureLevels {
   }
 
   boolean supportsClusterLevel(RegisterServerRequest registration) {
-    return FeatureLevel.fromNumber(registration.getMaxFeatureLevel())
-            .isAtLeast(state.getFeatureLevel())
-        && !state.getFeatureLevel().excludesVersion(registration.getVersion());
+    FeatureLevel supported = FeatureLevel.fromNumber(registration.getMaxFeatureLevel());
+    // Releases before 0.2.1 also report the lowest level.
+    return supported.isAtLeast(state.getFeatureLevel())
+        && (supported != FeatureLevel.V0_2_1
+            || !supported.excludesVersion(registration.getVersion()));
   }
 
   /** Raises the level to the highest that this leader and every server that is not dead support. */

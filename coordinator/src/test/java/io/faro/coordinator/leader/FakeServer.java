@@ -45,6 +45,10 @@ final class FakeServer {
       CompletableFuture.completedFuture(Empty.getDefaultInstance());
   boolean checksVersions = true;
   boolean silent;
+
+  /** The server waits for a heartbeat that is in the leader's backlog. */
+  boolean heartbeatQueued;
+
   boolean writesCheckpoint = true;
   String drainFailure = "";
   String probeFailure = "";
@@ -138,11 +142,13 @@ final class FakeServer {
   }
 
   private FeatureLevel getMaxFeatureLevel() {
-    return version.equals("1") ? cluster.initialLevel : FeatureLevel.LATEST;
+    return version.equals("1") || version.startsWith("0.")
+        ? cluster.initialLevel
+        : FeatureLevel.LATEST;
   }
 
   private void sendRequest() {
-    if (!running || silent) {
+    if (!running || silent || heartbeatQueued) {
       return;
     }
     long sender = incarnation;
@@ -203,9 +209,9 @@ final class FakeServer {
           }
 
           @Override
- public long getIdleMillis() {
- return Long.MAX_VALUE;
-}
+          public long getIdleMillis() {
+            return heartbeatQueued ? 0 : Long.MAX_VALUE;
+          }
 
           @Override
           public void requestHeartbeat() {

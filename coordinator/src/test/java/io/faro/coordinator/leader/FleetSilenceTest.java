@@ -19,6 +19,18 @@ class FleetSilenceTest {
     assertThat(countDeadServers(cluster)).isEqualTo(41);
   }
 
+  @Test
+  void serverWhoseHeartbeatWaitsForTheLeaderIsNotSilent() {
+    FakeCluster cluster = new FakeCluster(5);
+    cluster.servers.get(0).heartbeatQueued = true;
+    cluster.servers.get(1).silent = true;
+    cluster.runSeconds(15);
+
+    assertThat(cluster.servers.get(2).lastResponse.getSilentServerIdsList())
+        .containsExactly(cluster.servers.get(1).serverId);
+    assertThat(countDeadServers(cluster)).isOne();
+  }
+
   private static long countDeadServers(FakeCluster cluster) {
     return cluster.getStatus().getServersList().stream()
         .filter(server -> server.getStatus() == MemberStatus.MEMBER_STATUS_DEAD)
