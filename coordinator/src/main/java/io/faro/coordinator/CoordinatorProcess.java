@@ -48,7 +48,7 @@ public final class CoordinatorProcess {
   private static final int IO_THREAD_COUNT = 2;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Drivers of 0.2.0 and earlier learn a new address only from the answer to a renewal. */
+  /** In this many renewal intervals, each driver learns the leader without a failed renewal. */
   private static final int REDIRECT_INTERVAL_COUNT = 3;
 
   private final Configuration configuration;

@@ -84,7 +84,8 @@ public final class CoordinatorOptions {
           "application-quota",
           Values::parseSize,
           null,
-          "Most bytes that one application may store, all copies counted. Defaults to half of"
+          "Most bytes of committed map output that one application may have, both copies counted."
+              + " Defaults to half of"
               + " the space that the fleet's disks can hold, dead servers included.");
 
   public static final List<Option<?>> ALL =
