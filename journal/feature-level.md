@@ -30,3 +30,5 @@ Their handshakes and application registrations are equal, so refusing a client a
 | Leader, seen by a server | A heartbeat response without `records_resume_count` |
 
 A server under an old leader does not exit, because its supervisor would restart it and the upgrade would only time out. It takes no writes and fails its probe, which pauses the upgrade with the reason.
+A first version also reported the reason as the heartbeat's `failure`. The leader took that for a failed drain, so the rollback failed.
+From 0.2.0 the upgrade does not get that far, because the check that 0.3.0 runs for each coordinator refuses it.

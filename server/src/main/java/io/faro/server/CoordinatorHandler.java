@@ -2,6 +2,7 @@ package io.faro.server;
 
 import io.faro.core.Address;
 import io.faro.core.FeatureLevel;
+import io.faro.core.Version;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.Futures;
@@ -172,6 +173,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
 
   @Override
   public void onHeartbeatResponse(HeartbeatRequest request, HeartbeatResponse response) {
+    checkLeaderVersion(response);
     state.stopToken.markReported(request.getResumeCount());
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
@@ -259,6 +261,24 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
   /** Returns how an exit at this moment would end. */
   Termination getTermination() {
     return new Termination(targetVersion, refusal);
+  }
+
+  /**
+   * Under a leader before 0.2.1, the server takes no writes and fails its probe, which pauses an
+   * upgrade. It still obeys the order of a rollback.
+   */
+  private void checkLeaderVersion(HeartbeatResponse response) {
+    String cause =
+        response.getRecordsResumeCount()
+            ? ""
+            : Version.describeUpgradePath("the leading coordinator");
+    if (!cause.equals(state.handlers.leaderRefusal)) {
+      state.handlers.leaderRefusal = cause;
+      if (!cause.isEmpty()) {
+        LOG.error("This server takes no writes: {}", cause);
+      }
+      state.updatePhase();
+    }
   }
 
   /** A failed write, which its disk reports, is repeated after the next heartbeat. */

@@ -43,6 +43,9 @@ final class RequestHandlers {
   final ReadService reads;
   final RpcService service;
 
+  /** Why this version cannot work under the current leader; empty if it can. */
+  volatile String leaderRefusal = "";
+
   private final Platform platform;
   private final BlockStore store;
   private final long incarnation;
@@ -161,6 +164,9 @@ final class RequestHandlers {
           ErrorCode.ERROR_CODE_FAILED_PRECONDITION,
           "expected incarnation %x, but this is %x"
               .formatted(call.getRequest().getIncarnation(), incarnation));
+    }
+    if (!leaderRefusal.isEmpty()) {
+      throw new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, leaderRefusal);
     }
     respondOnCompletion(call, store.verifyDisks());
   }

@@ -265,7 +265,9 @@ final class ServerComponents {
   }
 
   private WriteRefusal computeWriteRefusal() {
-    if (drainState != State.RUNNING || membership == MembershipCheck.State.UNCONFIRMED) {
+    if (drainState != State.RUNNING
+        || membership == MembershipCheck.State.UNCONFIRMED
+        || !handlers.leaderRefusal.isEmpty()) {
       return WriteRefusal.WRITE_REFUSAL_DRAINING;
     }
     Member self = clusterMap.findMember(identity.serverId());

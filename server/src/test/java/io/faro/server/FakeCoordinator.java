@@ -28,6 +28,9 @@ import java.util.TreeMap;
 
 /** Answers registrations and heartbeats as a test directs. A server's name is its id and domain. */
 final class FakeCoordinator implements AutoCloseable {
+  /** Answers as a leader before 0.2.1. */
+  volatile boolean unsupportedVersion;
+
   private final Map<Integer, Member> members = new TreeMap<>();
   private final Map<Integer, RegisterServerRequest> registrations = new HashMap<>();
   private final Map<Integer, HeartbeatRequest> heartbeats = new HashMap<>();
@@ -179,6 +182,7 @@ final class FakeCoordinator implements AutoCloseable {
                         ? ClusterMap.EMPTY
                         : new ClusterMap(mapVersion, 0, members.values(), formerMembers)))
             .setSendInventory(true)
+            .setRecordsResumeCount(!unsupportedVersion)
             .build());
   }
 
