@@ -22,6 +22,7 @@ The first design of repair rejected this, because the name is wrong once the wri
 
 A check can find a copy that a writer had given up, whose server knows nothing of the checking one. If the checking server then failed, nobody would repair.
 So a check names its server to each peer whose copy it counts. A locate covers all groups of a partition range, so that request does too.
+A server of 0.2.1 sends no such request, so its locate gives the groups the unknown peer below.
 
 ## Where the record is kept
 

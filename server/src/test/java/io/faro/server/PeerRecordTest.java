@@ -13,6 +13,8 @@ import io.faro.core.placement.Member;
 import io.faro.server.metrics.Counter;
 import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.Holder;
 import io.faro.transport.proto.PushRequest;
@@ -103,6 +105,18 @@ class PeerRecordTest extends ClusterFixture {
     countChecksAfterDeath(1, 3);
 
     assertThat(countCopies(4, 5)).isOne();
+  }
+
+  @Test
+  void copyThatAWriterGaveUpIsRepairedOnceAServerOfThePreviousReleaseHasListedIt() {
+    pushNaming(3, REPLICATED_GROUP, describeHolder(4));
+    TestClient earlierPeer = cluster.connectWithEarlierHandshake(3, Principal.of(Role.CLUSTER));
+    earlierPeer.call(
+        Methods.LOCATE, earlierPeer.newLocate().setApplicationId(APPLICATION_ID).build());
+
+    countChecksAfterDeath(1, 3);
+
+    assertThat(countCopies(2)).isOne();
   }
 
   @ParameterizedTest

@@ -203,8 +203,11 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestClient connectWithEarlierHandshake(int serverId) {
-    return connect(
-        serverId, Principal.ofApplication(APPLICATION_ID), new EarlierHandshakeNetwork(network));
+    return connectWithEarlierHandshake(serverId, Principal.ofApplication(APPLICATION_ID));
+  }
+
+  TestClient connectWithEarlierHandshake(int serverId, Principal principal) {
+    return connect(serverId, principal, new EarlierHandshakeNetwork(network));
   }
 
   private TestClient connect(int serverId, Principal principal, Network clientNetwork) {

@@ -68,8 +68,8 @@ public interface RepairTable {
   /** Returns whether any group has {@link #UNKNOWN_PEER_ID}, which only a scan finds. */
   boolean hasUnknownPeers();
 
-  /** Returns the stored groups that share a partition with {@code group}. */
-  List<GroupKey> listOverlappingGroups(GroupKey group);
+  /** Returns the stored groups with a partition in the range, whose end is exclusive. */
+  List<GroupKey> listGroups(ShuffleKey shuffle, int startPartition, int endPartition);
 
   /** Makes {@code group} pending until a pass that starts later finishes. */
   void markGroup(GroupKey group, Cause cause);

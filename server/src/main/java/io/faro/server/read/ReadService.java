@@ -2,6 +2,7 @@ package io.faro.server.read;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.UnsafeByteOperations;
+import io.faro.core.FeatureLevel;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
 import io.faro.core.block.AttemptSet;
@@ -19,6 +20,7 @@ import io.faro.storage.BlockStore;
 import io.faro.storage.LocateQuery;
 import io.faro.storage.LocateResult;
 import io.faro.storage.ReadControl;
+import io.faro.storage.RepairTable;
 import io.faro.transport.auth.Role;
 import io.faro.transport.proto.CorruptionReport;
 import io.faro.transport.proto.Empty;
@@ -33,6 +35,7 @@ import io.faro.transport.rpc.Reply;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
@@ -86,6 +89,9 @@ public final class ReadService {
             request.getCursor());
     // A peer lists blocks to count them as copies.
     boolean safeCopiesOnly = call.getSession().getPrincipal().role() == Role.CLUSTER;
+    if (safeCopiesOnly && call.getSession().getFeatureLevel() == FeatureLevel.V0_2_1) {
+      recordUnknownPeer(query);
+    }
     ReadControl control =
         new ReadControl(
             request.getFailOnStall(), request.getMemoryOnly(), safeCopiesOnly, call::isCancelled);
@@ -344,6 +350,17 @@ public final class ReadService {
                 call.fail(Failures.toRpcException(failure));
               }
             });
+  }
+
+  /** A server of 0.2.1 relies on the copies that it lists, without naming itself as a holder. */
+  private void recordUnknownPeer(LocateQuery query) {
+    RepairTable table = store.getRepairTable();
+    List<Integer> ranges = query.partitionRanges();
+    for (int index = 0; index < ranges.size(); index += 2) {
+      table
+          .listGroups(query.shuffle(), ranges.get(index), ranges.get(index + 1))
+          .forEach(group -> table.addPeers(group, List.of(RepairTable.UNKNOWN_PEER_ID)));
+    }
   }
 
   private ShuffleKey authorizeRead(Call<?, ?> call, long applicationId, int shuffleId) {

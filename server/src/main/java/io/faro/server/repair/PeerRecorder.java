@@ -71,7 +71,7 @@ final class PeerRecorder {
     }
     List<Integer> peerIds = listPeerIds(holders);
     boolean valid = true;
-    for (GroupKey key : overlapping ? table.listOverlappingGroups(group) : List.of(group)) {
+    for (GroupKey key : overlapping ? listOverlappingGroups(group) : List.of(group)) {
       table.addPeers(key, peerIds);
       // Another group has other candidates. Its check would lead to further checks without end.
       valid &= verifyHolders(key, holders, key.equals(group));
@@ -83,6 +83,12 @@ final class PeerRecorder {
   void markAppend(GroupKey group, boolean mayBeLost) {
     boolean mayBeLast = mayBeLost || RepairPolicy.hasDeadPeer(clusterMap, serverId);
     table.markGroup(group, mayBeLast ? Cause.LAST_COPY_APPEND : Cause.APPEND);
+  }
+
+  private List<GroupKey> listOverlappingGroups(GroupKey group) {
+    GroupPlacement placement = group.placement();
+    return table.listGroups(
+        group.getShuffle(), placement.startPartition(), placement.endPartition());
   }
 
   private List<Integer> listPeerIds(List<Holder> holders) {

@@ -85,13 +85,13 @@ final class CatalogRepairTable implements RepairTable {
   }
 
   @Override
-  public List<GroupKey> listOverlappingGroups(GroupKey key) {
+  public List<GroupKey> listGroups(ShuffleKey key, int startPartition, int endPartition) {
     return lock.call(
         () ->
-            Stream.ofNullable(catalog.findShuffle(key.getShuffle()))
+            Stream.ofNullable(catalog.findShuffle(key))
                 .flatMap(shuffle -> shuffle.groups.keySet().stream())
-                .filter(placement -> placement.startPartition() < key.placement().endPartition())
-                .filter(placement -> placement.endPartition() > key.placement().startPartition())
+                .filter(placement -> placement.startPartition() < endPartition)
+                .filter(placement -> placement.endPartition() > startPartition)
                 .map(placement -> new GroupKey(key.applicationId(), placement))
                 .toList());
   }
