@@ -117,8 +117,10 @@ class RandomLossIT {
   private record Round(SparkSession session, JavaSparkContext context, Counts counts, String name) {
     void run(SplittableRandom random) throws Exception {
       int shuffleId = context.sc().newShuffleId() + 1;
-      List<Callable<List<Integer>>> actions =
-          createActions(createRows(context, shuffleId, random.nextLong()));
+      JavaRDD<Integer> rows = createRows(context, shuffleId, random.nextLong());
+      // This assigns shuffleId. Concurrent actions would assign ids in any order.
+      rows.toDebugString();
+      List<Callable<List<Integer>>> actions = createActions(rows);
       Set<List<Integer>> results = ConcurrentHashMap.newKeySet();
       ExecutorService threads = Executors.newFixedThreadPool(THREAD_COUNT);
       ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
