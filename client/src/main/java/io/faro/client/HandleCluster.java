@@ -17,13 +17,16 @@ final class HandleCluster {
   private HandleCluster() {}
 
   /** Returns the bytes that precede the encoded cluster map. */
-  static ByteString encode(String clusterId, List<Address> coordinators) {
-    if (clusterId.isEmpty() && coordinators.isEmpty()) {
-      return ByteString.EMPTY;
-    }
-    ClusterReference.Builder cluster = ClusterReference.newBuilder().setClusterId(clusterId);
+  static ByteString encode(String clusterId, List<Address> coordinators, long diskBytesPerSecond) {
+    ClusterReference.Builder cluster =
+        ClusterReference.newBuilder()
+            .setClusterId(clusterId)
+            .setDiskBytesPerSecond(diskBytesPerSecond);
     coordinators.forEach(address -> cluster.addCoordinatorAddresses(address.toString()));
-    return MemberList.newBuilder().setCluster(cluster).build().toByteString();
+    ClusterReference reference = cluster.build();
+    return reference.getSerializedSize() == 0
+        ? ByteString.EMPTY
+        : MemberList.newBuilder().setCluster(reference).build().toByteString();
   }
 
   /** Returns the default instance for a handle without the field. */

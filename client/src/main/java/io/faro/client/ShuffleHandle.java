@@ -111,19 +111,24 @@ public final class ShuffleHandle {
       Credential credential,
       long clusterMapVersion,
       ByteString encodedMap) {
-    return create(spec, pinnedServerIds, credential, List.of(), clusterMapVersion, encodedMap);
+    return create(spec, pinnedServerIds, credential, List.of(), 0, clusterMapVersion, encodedMap);
   }
 
-  /** As the other method, with the coordinators that clients ask when no server answers. */
+  /**
+   * As the other method, with the coordinators that clients ask when no server answers, and the
+   * disk bandwidth of a typical server, or 0.
+   */
   public static ShuffleHandle create(
       ShuffleSpec spec,
       List<List<Integer>> pinnedServerIds,
       Credential credential,
       List<Address> coordinators,
+      long diskBytesPerSecond,
       long clusterMapVersion,
       ByteString encodedMap) {
     ByteString memberList =
-        HandleCluster.encode(credential.getClusterId(), coordinators).concat(encodedMap);
+        HandleCluster.encode(credential.getClusterId(), coordinators, diskBytesPerSecond)
+            .concat(encodedMap);
     byte[] token = credential.encode().getBytes(UTF_8);
     int trailerBytes = spec.mapCount() > 0 ? TRAILER_BYTES : 0;
     ByteBuffer output =
@@ -177,7 +182,8 @@ public final class ShuffleHandle {
 
   /** Returns this handle with the groups for an attempt of {@code attemptBytes}. */
   public ShuffleHandle selectPlan(long attemptBytes) {
-    return withPlan(plans.selectPlan(attemptBytes));
+    long diskBytesPerSecond = HandleCluster.decode(getMemberList()).getDiskBytesPerSecond();
+    return withPlan(plans.selectPlan(attemptBytes, diskBytesPerSecond));
   }
 
   public int getPlanIndex() {

@@ -91,6 +91,7 @@ abstract class ClientTestBase {
             pinnedServerIds,
             keyRing.issue(Principal.ofApplication(APPLICATION_ID)),
             coordinatorAddresses,
+            /* diskBytesPerSecond= */ 0,
             clusterMap.getVersion(),
             ProtoConversions.encodeClusterMap(clusterMap));
   }

@@ -261,6 +261,7 @@ final class Leader {
                 request.getKnownMapVersion(), request.getAcceptsMapDelta()))
         .setServerLoads(fleetLoad.serverLoads().dense())
         .setSparseServerLoads(fleetLoad.serverLoads().sparse())
+        .setDiskBytesPerSecond(fleetLoad.diskBytesPerSecond())
         .addAllCoordinatorAddresses(group.listVoterAddresses())
         .build();
   }

@@ -19,10 +19,15 @@ import java.util.TreeMap;
  *
  * @param serverLoads of each member of the map with {@code mapVersion}
  * @param dirtyFraction the mean over the serving servers
+ * @param diskBytesPerSecond the median over the serving servers; 0 without any
  * @param disksFull full disks leave fewer than two servers that can store a block
  */
 public record FleetLoad(
-    long mapVersion, ServerLoads serverLoads, double dirtyFraction, boolean disksFull) {
+    long mapVersion,
+    ServerLoads serverLoads,
+    double dirtyFraction,
+    long diskBytesPerSecond,
+    boolean disksFull) {
   private static final int FULL = 254;
 
   /** An active server that has not yet sent this leader a heartbeat. */
@@ -103,6 +108,13 @@ public record FleetLoad(
         state.getCluster().getMapVersion(),
         ServerLoads.encode(loadsById, state.getCluster().getNextServerId()),
         meanDirtyFraction,
+        servingServers.stream()
+            .map(server -> membership.getActivity(server).getHeartbeat().getLoad())
+            .mapToLong(ServerLoad::getDiskBytesPerSecond)
+            .sorted()
+            .skip(servingServers.size() / 2)
+            .findFirst()
+            .orElse(0),
         areDisksFull(state, membership));
   }
 

@@ -13,6 +13,12 @@ public record GroupPlans(int maxGroupCount, int mapCount, int serverCount) {
   /** The last plan has one group, even if plan 0 has 16,384. */
   public static final int MAX_PLAN_INDEX = 7;
 
+  /** A shuffle may use this many servers, however fast their disks are: two of each domain. */
+  public static final int MIN_SPREAD = 40;
+
+  /** It uses more only while each group keeps a server's disks busy for this long. */
+  private static final double MIN_GROUP_SECONDS = 0.2;
+
   /**
    * A reducer visits one group for each plan in use, so similar attempts should select the same.
    */
@@ -55,8 +61,29 @@ public record GroupPlans(int maxGroupCount, int mapCount, int serverCount) {
     return Math.min(groupCount, maxGroupCount);
   }
 
-  /** Returns the index of the plan for an attempt of {@code attemptBytes}. */
-  public int selectPlan(long attemptBytes) {
+  /**
+   * Returns {@code groupCount}, or less if a shuffle of {@code shuffleBytes} does not need the
+   * disks of so many servers.
+   *
+   * @param diskBytesPerSecond of one server; 0 if unknown
+   */
+  public static double limitByDiskBandwidth(
+      double groupCount, double shuffleBytes, int serverCount, long diskBytesPerSecond) {
+    if (diskBytesPerSecond == 0) {
+      return groupCount;
+    }
+    double groupBytes = Math.min(MAX_GROUP_BYTES, MIN_GROUP_SECONDS * diskBytesPerSecond);
+    // As in selectPlan, the nearest plan has up to twice as many groups.
+    double serverLimit = Math.max(MIN_SPREAD, 2 * shuffleBytes / groupBytes);
+    return serverLimit < serverCount ? Math.min(groupCount, serverLimit) : groupCount;
+  }
+
+  /**
+   * Returns the index of the plan for an attempt of {@code attemptBytes}.
+   *
+   * @param diskBytesPerSecond of one server; 0 if unknown
+   */
+  public int selectPlan(long attemptBytes, long diskBytesPerSecond) {
     if (mapCount == 0) {
       return 0;
     }
@@ -69,6 +96,7 @@ public record GroupPlans(int maxGroupCount, int mapCount, int serverCount) {
     double groupLimit =
         Math.max(
             2 * Math.min(usefulServerCount, serverCount), (double) attemptBytes / FULL_PUSH_BYTES);
+    groupLimit = limitByDiskBandwidth(groupLimit, shuffleBytes, serverCount, diskBytesPerSecond);
     int planIndex = 0;
     while (planIndex < MAX_PLAN_INDEX && getGroupCount(planIndex) > Math.max(1, groupLimit)) {
       planIndex++;

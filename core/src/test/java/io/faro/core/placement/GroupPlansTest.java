@@ -33,17 +33,42 @@ class GroupPlansTest {
   }
 
   @Test
+  void fastDisksNeedALargerShuffleForTheSameServerCount() {
+    assertThat(selectGroupCount(1000, 32, 20_000, 16 << 20, 5 << 20)).isEqualTo(1000);
+    assertThat(selectGroupCount(1000, 32, 20_000, 16 << 20, 2_000_000_000)).isEqualTo(16);
+    assertThat(selectGroupCount(1000, 3200, 20_000, 16 << 20, 2_000_000_000)).isEqualTo(250);
+    assertThat(selectGroupCount(1000, 32_000, 20_000, 16 << 20, 2_000_000_000)).isEqualTo(1000);
+  }
+
+  @Test
+  void diskBandwidthChangesNoPlanOfASmallFleet() {
+    for (long attemptBytes = 1; attemptBytes < 1L << 34; attemptBytes *= 2) {
+      assertThat(selectGroupCount(40, 8, 2000, attemptBytes, 2_000_000_000))
+          .isEqualTo(selectGroupCount(40, 8, 2000, attemptBytes));
+    }
+  }
+
+  @Test
   void shuffleOfKnownSizeHasOnePlan() {
     GroupPlans plans = new GroupPlans(100, 0, 0);
-    assertThat(plans.selectPlan(1)).isZero();
+    assertThat(plans.selectPlan(1, 0)).isZero();
     assertThat(plans.getGroupCount(GroupPlans.MAX_PLAN_INDEX)).isEqualTo(100);
   }
 
   private static int selectGroupCount(
       int serverCount, int mapCount, int partitionCount, long attemptBytes) {
+    return selectGroupCount(serverCount, mapCount, partitionCount, attemptBytes, 0);
+  }
+
+  private static int selectGroupCount(
+      int serverCount,
+      int mapCount,
+      int partitionCount,
+      long attemptBytes,
+      long diskBytesPerSecond) {
     GroupPlans plans =
         new GroupPlans(
             GroupPlans.computeMaxGroupCount(partitionCount, serverCount), mapCount, serverCount);
-    return plans.getGroupCount(plans.selectPlan(attemptBytes));
+    return plans.getGroupCount(plans.selectPlan(attemptBytes, diskBytesPerSecond));
   }
 }

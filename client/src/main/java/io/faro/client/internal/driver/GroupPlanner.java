@@ -2,7 +2,6 @@ package io.faro.client.internal.driver;
 
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.placement.GroupPlans;
 import io.faro.core.placement.Member;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a shuffle into partition groups, and pins each group's first three servers. */
@@ -35,6 +35,7 @@ final class GroupPlanner {
   private final List<Member> members;
   private final List<Member> activeMembers;
   private final List<Member> preferredMembers;
+  private final int subsetSize;
   private final int domainCount;
   private final ServerLoads reportedLoads;
   private final Map<Integer, Integer> replicaCountsByServerId = new HashMap<>();
@@ -42,9 +43,10 @@ final class GroupPlanner {
   private final List<List<Member>> unusedMembersByRank =
       List.of(new ArrayList<>(), new ArrayList<>());
 
-  private GroupPlanner(ClusterMap clusterMap, ServerLoads reportedLoads, RandomGenerator random) {
+  private GroupPlanner(ServerSubset subset, ServerLoads reportedLoads, RandomGenerator random) {
     this.random = random;
-    this.members = clusterMap.getMembers();
+    this.members = subset.order();
+    this.subsetSize = subset.computeSize();
     this.activeMembers =
         members.stream().filter(member -> member.status() == Member.Status.ACTIVE).toList();
     IntSummaryStatistics domains = members.stream().mapToInt(Member::domain).summaryStatistics();
@@ -58,21 +60,25 @@ final class GroupPlanner {
 
   /** Returns the pinned server ids of each group. */
   static List<List<Integer>> planGroups(
-      ShuffleSpec spec, ClusterMap clusterMap, ServerLoads reportedLoads, RandomGenerator random) {
-    int groupCount = computeGroupCount(spec, clusterMap.getMembers().size());
-    GroupPlanner planner = new GroupPlanner(clusterMap, reportedLoads, random);
+      ShuffleSpec spec, ServerSubset subset, ServerLoads reportedLoads, RandomGenerator random) {
+    int groupCount = computeGroupCount(spec, subset);
+    GroupPlanner planner = new GroupPlanner(subset, reportedLoads, random);
     for (int index = 0; index < groupCount; index++) {
       planner.pinReplicas(spec.durability() == Durability.DISK ? 1 : 2);
     }
-    return planner.groups.stream().map(planner::pinSpares).toList();
+    return IntStream.range(0, groupCount).mapToObj(planner::pinSpares).toList();
   }
 
-  private static int computeGroupCount(ShuffleSpec spec, int serverCount) {
+  private static int computeGroupCount(ShuffleSpec spec, ServerSubset subset) {
+    int serverCount = subset.order().size();
     if (spec.mapCount() > 0) {
       return GroupPlans.computeMaxGroupCount(spec.partitionCount(), serverCount);
     }
     int maxGroupCount = Math.min(spec.partitionCount(), MAX_GROUPS_PER_SERVER * serverCount);
-    return (int) Math.min(maxGroupCount, 1 + spec.estimatedBytes() / TARGET_GROUP_BYTES);
+    double groupCount = Math.min(maxGroupCount, 1 + spec.estimatedBytes() / TARGET_GROUP_BYTES);
+    return (int)
+        GroupPlans.limitByDiskBandwidth(
+            groupCount, (double) spec.estimatedBytes(), serverCount, subset.diskBytesPerSecond());
   }
 
   /** Adds the servers that store the next group, unless the cluster lacks them. */
@@ -83,7 +89,7 @@ final class GroupPlanner {
       if (selected == null && pinned.size() == 1) {
         selected = exchangeSecondCandidate(pinned);
       }
-      selected = selected != null ? selected : selectAnyMember(pinned);
+      selected = selected != null ? selected : selectAnyMember(groups.size(), pinned);
       if (selected == null) {
         break;
       }
@@ -93,9 +99,10 @@ final class GroupPlanner {
     pinned.forEach(member -> countReplicas(member, 1));
   }
 
-  private List<Integer> pinSpares(List<Member> pinned) {
+  private List<Integer> pinSpares(int groupIndex) {
+    List<Member> pinned = groups.get(groupIndex);
     while (pinned.size() < GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
-      Member selected = selectAnyMember(pinned);
+      Member selected = selectAnyMember(groupIndex, pinned);
       if (selected == null) {
         break;
       }
@@ -105,15 +112,17 @@ final class GroupPlanner {
   }
 
   /**
-   * Selects the next candidate among the members that have had its rank least often. Every prefix
-   * of the groups is thus balanced, both in copies and in first candidates, which serve the reads.
+   * Selects the next candidate among the first members that have had its rank least often. Every
+   * prefix of the groups is thus balanced, both in copies and in first candidates, which serve the
+   * reads, and stays within a prefix of the members.
    */
   private @Nullable Member takeUnusedMember(List<Member> pinned) {
     List<Member> unused = unusedMembersByRank.get(pinned.size());
     if (unused.isEmpty()) {
       unused.addAll(preferredMembers);
     }
-    Member selected = selectLessLoaded(unused, member -> isSuitable(member, pinned));
+    Member selected =
+        selectLessLoaded(getPrefix(unused, subsetSize), member -> isSuitable(member, pinned));
     unused.remove(selected);
     return selected;
   }
@@ -137,7 +146,14 @@ final class GroupPlanner {
     return null;
   }
 
-  private @Nullable Member selectAnyMember(List<Member> pinned) {
+  private @Nullable Member selectAnyMember(int groupIndex, List<Member> pinned) {
+    Member inSubset =
+        selectLessLoaded(
+            getPrefix(preferredMembers, groupIndex + subsetSize),
+            member -> isSuitable(member, pinned));
+    if (inSubset != null) {
+      return inSubset;
+    }
     Predicate<Member> isDistant = member -> isDistant(member, pinned);
     Predicate<Member> hasOwnDomain =
         member -> pinned.stream().allMatch(other -> other.domain() != member.domain());
@@ -159,6 +175,10 @@ final class GroupPlanner {
   private boolean isDistant(Member member, List<Member> pinned) {
     int minDistance = Math.max(1, domainCount / (pinned.size() == 1 ? 3 : 5));
     return pinned.stream().allMatch(other -> computeDomainDistance(member, other) >= minDistance);
+  }
+
+  private static List<Member> getPrefix(List<Member> list, int maxLength) {
+    return list.subList(0, Math.min(maxLength, list.size()));
   }
 
   private void countReplicas(Member member, int count) {

@@ -12,6 +12,7 @@ import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
+import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
 import io.faro.transport.Methods;
@@ -58,7 +59,11 @@ public final class LeasedApplication implements Application {
   }
 
   private record ClusterView(
-      ClusterMap clusterMap, ByteString memberList, RenewLeaseResponse lease, long leaseNanos) {}
+      ClusterMap clusterMap,
+      List<Member> serverOrder,
+      ByteString memberList,
+      RenewLeaseResponse lease,
+      long leaseNanos) {}
 
   private record Deletion(ShuffleDeletion message, CompletableFuture<Void> recorded) {}
 
@@ -72,7 +77,11 @@ public final class LeasedApplication implements Application {
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile ClusterView view =
       new ClusterView(
-          ClusterMap.EMPTY, ByteString.EMPTY, RenewLeaseResponse.getDefaultInstance(), 0);
+          ClusterMap.EMPTY,
+          List.of(),
+          ByteString.EMPTY,
+          RenewLeaseResponse.getDefaultInstance(),
+          0);
   private volatile @Nullable FaroException stopReason;
 
   /** Until then no renewal is overdue, or a check has found no coordinator. */
@@ -118,12 +127,17 @@ public final class LeasedApplication implements Application {
     }
     // The platform's source is cryptographic, and too slow for thousands of groups.
     RandomGenerator random = new SplittableRandom(context.platform().getRandom().nextLong());
+    ServerSubset subset =
+        new ServerSubset(
+            current.serverOrder(),
+            current.lease().getStoredBytes(),
+            current.lease().getDiskBytesPerSecond());
     return ShuffleHandle.create(
         spec,
-        GroupPlanner.planGroups(
-            spec, current.clusterMap(), ServerLoads.of(current.lease()), random),
+        GroupPlanner.planGroups(spec, subset, ServerLoads.of(current.lease()), random),
         credential,
         coordinators.getAddresses(),
+        subset.diskBytesPerSecond(),
         current.clusterMap().getVersion(),
         current.memberList());
   }
@@ -405,10 +419,16 @@ public final class LeasedApplication implements Application {
     if (clusterMap.getVersion() > view.clusterMap().getVersion()) {
       view =
           new ClusterView(
-              clusterMap, ProtoConversions.encodeClusterMap(clusterMap), lease, context.getNanos());
+              clusterMap,
+              ServerSubset.computeOrder(getApplicationId(), clusterMap),
+              ProtoConversions.encodeClusterMap(clusterMap),
+              lease,
+              context.getNanos());
       owner.onClusterMap(clusterMap);
     } else {
-      view = new ClusterView(view.clusterMap(), view.memberList(), lease, context.getNanos());
+      view =
+          new ClusterView(
+              view.clusterMap(), view.serverOrder(), view.memberList(), lease, context.getNanos());
     }
   }
 

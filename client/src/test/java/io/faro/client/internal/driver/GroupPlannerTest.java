@@ -9,8 +9,11 @@ import io.faro.core.Durability;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.transport.ServerLoads;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,6 +24,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class GroupPlannerTest {
+  private static final long DISK_BYTES_PER_SECOND = 5 << 20;
+
   private final RandomGenerator random = new SplittableRandom(1);
 
   @Test
@@ -57,7 +62,7 @@ class GroupPlannerTest {
     List<List<Integer>> groups =
         GroupPlanner.planGroups(
             ShuffleSpec.ofMapCount(0, 20_000, 1, Durability.REPLICATED),
-            newClusterMap(400, 20, Set.of()),
+            newSubset(1, newClusterMap(400, 20, Set.of()), 0),
             new ServerLoads(ByteString.EMPTY, ByteString.EMPTY),
             random);
 
@@ -108,11 +113,90 @@ class GroupPlannerTest {
     assertThat(planGroups(newClusterMap(6, 2, Set.of()), 1, 0, ByteString.EMPTY).get(0)).hasSize(2);
   }
 
+  @Test
+  void shufflesOfAnApplicationStayWithinASubsetThatGrowsWithTheirGroups() {
+    ClusterMap clusterMap = newClusterMap(1000, 20, Set.of());
+    ServerSubset subset = newSubset(1, clusterMap, 0);
+
+    assertThat(collectServerIds(subset, 1)).hasSize(40);
+    assertThat(collectServerIds(subset, 16)).hasSizeBetween(41, 56);
+    assertThat(collectServerIds(subset, 250)).hasSizeBetween(250, 290);
+    assertThat(collectServerIds(subset, 1000)).hasSize(1000);
+  }
+
+  @Test
+  void subsetGrowsWithTheStoredBytesOfItsApplication() {
+    ClusterMap clusterMap = newClusterMap(1000, 20, Set.of());
+
+    assertThat(newSubset(1, clusterMap, 400 * DISK_BYTES_PER_SECOND).computeSize()).isEqualTo(140);
+    assertThat(newSubset(1, clusterMap, Long.MAX_VALUE).computeSize()).isEqualTo(1000);
+    assertThat(new ServerSubset(clusterMap.getMembers(), 0, 0).computeSize()).isEqualTo(1000);
+  }
+
+  @Test
+  void subsetsHaveEveryDomainAndShareAFleetOfUnequalDomainsEvenly() {
+    List<Member> members = new ArrayList<>(newClusterMap(400, 20, Set.of()).getMembers());
+    members.removeIf(member -> member.domain() == 0 && member.serverId() > 40);
+    ClusterMap clusterMap = new ClusterMap(1, members);
+    Map<Integer, Integer> subsetCountsByServerId = new HashMap<>();
+    for (int applicationId = 0; applicationId < 2000; applicationId++) {
+      List<Member> subset = ServerSubset.computeOrder(applicationId, clusterMap).subList(0, 40);
+      assertThat(subset.stream().map(Member::domain).distinct()).hasSizeGreaterThanOrEqualTo(19);
+      subset.forEach(member -> subsetCountsByServerId.merge(member.serverId(), 1, Integer::sum));
+    }
+
+    // The mean is 209, with a standard deviation of 14.
+    assertThat(subsetCountsByServerId.values())
+        .hasSize(members.size())
+        .allSatisfy(count -> assertThat(count).isBetween(150, 270));
+  }
+
+  @Test
+  void pinsBothRacksAlthoughTheSubsetHasOnlyOne() {
+    List<Member> order = new ArrayList<>();
+    for (int serverId = 1; serverId <= 100; serverId++) {
+      order.add(
+          new Member(
+              serverId,
+              new Address("server" + serverId, 1),
+              serverId % 20,
+              serverId <= 90 ? 1 : 2,
+              Member.Status.ACTIVE,
+              0));
+    }
+
+    assertThat(planUnsizedShuffle(new ServerSubset(order, 0, DISK_BYTES_PER_SECOND), 16))
+        .allSatisfy(ids -> assertThat(ids.get(0) <= 90).isNotEqualTo(ids.get(1) <= 90));
+  }
+
+  /** Returns the servers that repeated shuffles of {@code partitionCount} partitions pin. */
+  private Set<Integer> collectServerIds(ServerSubset subset, int partitionCount) {
+    Set<Integer> serverIds = new HashSet<>();
+    for (int count = 0; count < 500 / partitionCount + 1; count++) {
+      planUnsizedShuffle(subset, partitionCount).forEach(serverIds::addAll);
+    }
+    return serverIds;
+  }
+
+  private List<List<Integer>> planUnsizedShuffle(ServerSubset subset, int partitionCount) {
+    return GroupPlanner.planGroups(
+        ShuffleSpec.ofMapCount(0, partitionCount, 1, Durability.REPLICATED),
+        subset,
+        new ServerLoads(ByteString.EMPTY, ByteString.EMPTY),
+        random);
+  }
+
+  private static ServerSubset newSubset(
+      long applicationId, ClusterMap clusterMap, long storedBytes) {
+    return new ServerSubset(
+        ServerSubset.computeOrder(applicationId, clusterMap), storedBytes, DISK_BYTES_PER_SECOND);
+  }
+
   private List<List<Integer>> planGroups(
       ClusterMap clusterMap, int partitionCount, long estimatedBytes, ByteString loads) {
     return GroupPlanner.planGroups(
         new ShuffleSpec(0, partitionCount, estimatedBytes, Durability.REPLICATED),
-        clusterMap,
+        newSubset(1, clusterMap, 0),
         new ServerLoads(loads, ByteString.EMPTY),
         random);
   }
