@@ -9,6 +9,7 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalNode;
 import io.faro.cli.support.Certificates;
 import io.faro.cli.support.Clusters;
+import io.faro.cli.support.CommandResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -44,6 +45,12 @@ class PreflightIT {
       String usedAddress = cluster.getClientProperties().get("coordinators");
       assertRefused(cluster, Map.of("listen-address", usedAddress), "cannot listen on");
 
+      assertThat(runAdmin(cluster, "upgrade start --dry-run").assertSuccess().output())
+          .contains("server-1", "Estimated duration", "Every check has passed");
+      CommandResult refused = runAdmin(cluster, "upgrade start --dry-run --target-version 98.0.0");
+      assertThat(refused.exitCode()).isEqualTo(1);
+      assertThat(refused.output()).contains("would be refused", "98.0.0 is not installed");
+      assertThat(cluster.getAdminClient().getUpgrade().getUpgradeId()).isZero();
       assertThat(cluster.getServers()).extracting(LocalNode::getStartCount).containsOnly(1);
       runAdmin(cluster, "upgrade start --wait").assertSuccess();
     }

@@ -25,6 +25,7 @@ import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.TargetVersionRequest;
 import io.faro.transport.proto.TargetVersionResponse;
+import io.faro.transport.proto.UpgradePlan;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.rpc.Method;
 
@@ -75,6 +76,10 @@ public final class AdminMethods {
       Method.of(234, "roll_back_upgrade", Empty::parser, UpgradeStatus::parser, ADMIN);
   public static final Method<Empty, UpgradeStatus> FINALIZE_UPGRADE =
       Method.of(235, "finalize_upgrade", Empty::parser, UpgradeStatus::parser, ADMIN);
+
+  /** Not a flag of {@link #START_UPGRADE}, which a leader of 0.2.1 would ignore. */
+  public static final Method<StartUpgradeRequest, UpgradePlan> PLAN_UPGRADE =
+      Method.of(236, "plan_upgrade", StartUpgradeRequest::parser, UpgradePlan::parser, ADMIN);
 
   public static final Method<ListApplicationsRequest, ApplicationList> LIST_APPLICATIONS =
       Method.of(

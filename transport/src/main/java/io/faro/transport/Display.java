@@ -77,6 +77,12 @@ public final class Display {
         : String.format(Locale.ROOT, "%dh%02dm", seconds / 3600, seconds / 60 % 60);
   }
 
+  /** Rounds up to whole seconds. */
+  public static String formatEstimate(long millis) {
+    long seconds = (millis + 999) / 1000;
+    return "about " + (seconds < 60 ? seconds + "s" : formatMillis(seconds * 1000));
+  }
+
   public static String formatTime(long epochMillis) {
     return Instant.ofEpochMilli(epochMillis).truncatedTo(ChronoUnit.SECONDS).toString();
   }
@@ -117,7 +123,7 @@ public final class Display {
       return "No upgrade has been started";
     }
     long skippedCount = countSteps(upgrade, StepState.STEP_STATE_SKIPPED);
-    return "%s %s: wave %d of %d, %d of %d processes done%s"
+    return "%s %s: wave %d of %d, %d of %d processes done%s%s"
         .formatted(
             formatUpgradeKind(upgrade),
             formatEnum(upgrade.getState()),
@@ -125,7 +131,10 @@ public final class Display {
             upgrade.getPlannedWaveCount(),
             countSteps(upgrade, StepState.STEP_STATE_DONE),
             upgrade.getStepsCount(),
-            skippedCount == 0 ? "" : ", " + skippedCount + " skipped");
+            skippedCount == 0 ? "" : ", " + skippedCount + " skipped",
+            upgrade.getRemainingMillis() == 0
+                ? ""
+                : ", " + formatEstimate(upgrade.getRemainingMillis()) + " remaining");
   }
 
   /** Returns why {@code upgrade} is paused or what it waits for; empty if neither applies. */

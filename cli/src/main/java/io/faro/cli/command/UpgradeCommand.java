@@ -1,17 +1,21 @@
 package io.faro.cli.command;
 
+import io.faro.cli.output.PlanText;
 import io.faro.cli.output.StatusText;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Display;
 import io.faro.transport.proto.ClusterStatus;
 import io.faro.transport.proto.CoordinatorState;
 import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.ServerStatus;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.UpgradePlan;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
+import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
@@ -145,6 +149,11 @@ final class UpgradeCommand {
                   "How long a wave may take before the upgrade pauses. Default: the coordinators'"
                       + " restart-timeout.")
           Duration restartTimeout,
+      @Option(
+              names = "--dry-run",
+              description =
+                  "Make every check, change nothing, and print the waves and their estimated duration. Exit with 1 if the upgrade would be refused or would wait.")
+          boolean dryRun,
       @Mixin Progress progress)
       throws InterruptedException {
     if (waveSize < 1) {
@@ -158,7 +167,24 @@ final class UpgradeCommand {
             .setMaxWaves(maxWaves)
             .setRestartTimeoutMillis(restartTimeout.toMillis())
             .build();
-    return progress.report(progress.connection.call(AdminMethods.START_UPGRADE, request));
+    return dryRun
+        ? printPlan(request, progress)
+        : progress.report(progress.connection.call(AdminMethods.START_UPGRADE, request));
+  }
+
+  private static int printPlan(StartUpgradeRequest request, Progress progress) {
+    UpgradePlan plan;
+    try {
+      plan = progress.connection.call(AdminMethods.PLAN_UPGRADE, request);
+    } catch (RpcException e) {
+      throw e.getCode() == ErrorCode.ERROR_CODE_UNKNOWN_METHOD
+          ? new CommandFailure(
+              CommandFailure.EXIT_FAILED,
+              "--dry-run needs coordinators of version 0.3.0 or later; nothing was changed")
+          : e;
+    }
+    progress.output.printResult(plan, PlanText.formatPlan(plan));
+    return PlanText.isBlocked(plan) ? CommandFailure.EXIT_FAILED : 0;
   }
 
   @Command(name = "status", description = "Show the current or last upgrade.")

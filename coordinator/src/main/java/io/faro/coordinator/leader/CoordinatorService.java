@@ -218,6 +218,7 @@ public final class CoordinatorService {
         service,
         AdminMethods.GET_TARGET_VERSION,
         (current, request) -> current.upgradeCommands.getTargetVersion(request));
+    addHandler(service, AdminMethods.PLAN_UPGRADE, Leader::planUpgrade);
     serveUpgradeCommand(service, AdminMethods.START_UPGRADE, UpgradeCommands::startUpgrade);
     serveUpgradeCommand(service, AdminMethods.RESUME_UPGRADE, UpgradeCommands::resumeUpgrade);
     serveUpgradeCommand(

@@ -12,6 +12,7 @@ import io.faro.coordinator.membership.ServerActivity;
 import io.faro.coordinator.membership.ServerChannel;
 import io.faro.coordinator.membership.ServerRegistrar;
 import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.CoordinatorGroup;
@@ -41,6 +42,8 @@ import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.RenewLeaseResponse;
 import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.StartUpgradeRequest;
+import io.faro.transport.proto.UpgradePlan;
 import io.faro.transport.proto.UpgradeStatus;
 import java.time.Duration;
 import java.util.Comparator;
@@ -170,6 +173,7 @@ final class Leader {
       activity.scheduleInventory(computeNextInventoryMillis(request.getServerId()));
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
+    upgradeController.findSuccessorOrder(server).ifPresent(response::setSuccessorOrder);
     return response
         .setMemberList(
             membership.mapEncoder.encodeUpdate(
@@ -209,6 +213,13 @@ final class Leader {
     command.accept(upgradeCommands);
     upgradeController.advance();
     return upgradeController.describeUpgrade();
+  }
+
+  /** Makes every check of a start, and changes nothing. */
+  UpgradePlan planUpgrade(StartUpgradeRequest request) {
+    UpgradeRecord upgrade = upgradeCommands.planUpgrade(request);
+    String refusal = upgradeCommands.findRefusal(upgrade).orElse("");
+    return upgradeController.describePlan(upgrade).setRefusal(refusal).build();
   }
 
   ClusterStatus describeCluster() {
@@ -275,6 +286,7 @@ final class Leader {
   private boolean affectsMaintenance(HeartbeatRequest previous, HeartbeatRequest current) {
     return previous.getPhaseValue() != current.getPhaseValue()
         || previous.getDrained() != current.getDrained()
+        || !previous.getSuccessor().equals(current.getSuccessor())
         || (previous.getUnderReplicatedBytes() > 0 && current.getUnderReplicatedBytes() == 0)
         || previous.getKnownMapVersion() < state.getCluster().getRepairMapVersion();
   }

@@ -5,15 +5,12 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Delays the next restart while its cache handoff is loading, or while the last ones still cause
- * more reads than busy disks can spare. See journal/cache-policy.md.
+ * Delays the next restart while the last ones still cause more reads than busy disks can spare. See
+ * journal/cache-policy.md.
  */
 final class DiskPacer {
   /** Bounds the delay of each restart, because the reads may have another cause. */
   private static final long MAX_DELAY_MILLIS = 60_000;
-
-  /** A handoff only uses idle disk time, of which there may be none. */
-  private static final long MAX_HANDOFF_MILLIS = 20_000;
 
   private static final long SAMPLE_MILLIS = 1_000;
   private static final double RECENT_WEIGHT = 1 / 4.0;
@@ -84,10 +81,6 @@ final class DiskPacer {
   }
 
   Optional<String> findBlockingReason(long nowMillis) {
-    if (nowMillis - maintenanceEndMillis < MAX_HANDOFF_MILLIS
-        && previousLoads.values().stream().anyMatch(ServerLoad::getLoadingStandby)) {
-      return Optional.of("servers are loading the cached blocks of restarting peers");
-    }
     double allowedShare = Math.max(MIN_SHARE, SPARE_SHARE * (1 - usual.total));
     boolean blocked =
         followsMaintenance(nowMillis)

@@ -9,6 +9,7 @@ import io.faro.coordinator.state.LeaderClock;
 import io.faro.transport.proto.HeartbeatRequest;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
+import io.faro.transport.proto.SuccessorState;
 import io.faro.transport.proto.WriteRefusal;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,15 @@ import java.util.Optional;
 final class LockAdmission {
   /** Above this mean dirty fraction, the other servers cannot take the redirected writes. */
   private static final double MAX_DIRTY_FRACTION = 0.9;
+
+  /**
+   * Flow control holds a buffer just below 90% dirty however great the overload, so one above this
+   * fraction has no headroom. See journal/wave-scheduling.md.
+   */
+  private static final double FULL_DIRTY_FRACTION = 0.8;
+
+  /** A slow or hot server is full without an overload, but not one server in this many. */
+  private static final int MAX_FULL_SERVER_DIVISOR = 3;
 
   private final LeaderClock clock;
   private final ClusterState state;
@@ -56,7 +66,7 @@ final class LockAdmission {
         .or(applications::findEndangeredRead)
         .or(
             () ->
-                state.getLocks().isEmpty()
+                state.getLocks().isEmpty() && !servers.stream().allMatch(this::hasReadySuccessor)
                     ? pacer.findBlockingReason(clock.getMillis())
                     : Optional.empty());
   }
@@ -92,6 +102,14 @@ final class LockAdmission {
     return heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING
         ? Optional.of("server '%s' still takes writes".formatted(Membership.getName(server)))
         : Optional.empty();
+  }
+
+  /**
+   * Such a server answers reads from its cache throughout its restart, so it adds no disk reads.
+   */
+  private boolean hasReadySuccessor(ServerRecord server) {
+    return membership.getActivity(server).getHeartbeat().getSuccessor().getState()
+        == SuccessorState.SUCCESSOR_STATE_READY;
   }
 
   private List<ServerRecord> listOtherDomainServers(int domain) {
@@ -163,12 +181,28 @@ final class LockAdmission {
         return Optional.of(describeUnderReplication(server, heartbeat));
       }
     }
+    return findMissingHeadroom(receivers);
+  }
+
+  private Optional<String> findMissingHeadroom(List<ServerRecord> receivers) {
     double dirtyFraction =
         receivers.stream().mapToDouble(this::getUnavailableBufferFraction).average().orElseThrow();
-    return dirtyFraction > MAX_DIRTY_FRACTION
+    List<ServerRecord> serving =
+        receivers.stream().filter(server -> FleetLoad.isServing(server, membership)).toList();
+    long fullCount =
+        serving.stream()
+            .filter(server -> getUnavailableBufferFraction(server) > FULL_DIRTY_FRACTION)
+            .count();
+    boolean overloaded =
+        fullCount >= Math.min(2, serving.size())
+            && fullCount * MAX_FULL_SERVER_DIVISOR > serving.size();
+    return overloaded || dirtyFraction > MAX_DIRTY_FRACTION
         ? Optional.of(
-            "the buffers of the other domains are %d%% full"
-                .formatted(Math.round(100 * dirtyFraction)))
+            "the other domains have no headroom for redirected writes: their buffers are %d%% full, and %d of %d servers are at their limit or take no writes"
+                .formatted(
+                    Math.round(100 * dirtyFraction),
+                    fullCount + receivers.size() - serving.size(),
+                    receivers.size()))
         : Optional.empty();
   }
 

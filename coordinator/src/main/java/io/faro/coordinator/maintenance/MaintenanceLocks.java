@@ -64,6 +64,11 @@ public final class MaintenanceLocks {
     return release.releaseLock(request);
   }
 
+  /** Returns what a lock on {@code servers}, all of one domain, would wait for. */
+  public Optional<String> findBlockingReason(List<ServerRecord> servers) {
+    return admission.findBlockingReason(servers);
+  }
+
   /** Takes {@code lock} on {@code servers}, or returns what admission waits for. */
   public Optional<String> tryAcquire(LockRecord.Builder lock, List<ServerRecord> servers) {
     return acquisition.tryAcquire(lock, servers);

@@ -73,20 +73,25 @@ final class CoordinatorUpgrader {
     return true;
   }
 
+  /** Returns why no coordinator may restart now. */
+  static Optional<String> findUnreadyMember(List<CoordinatorStatus> members) {
+    return members.stream()
+        .filter(member -> !GroupAdministration.isHealthy(member))
+        .findFirst()
+        .map(
+            member ->
+                "coordinator '" + member.getAddress() + "' is not ready: " + member.getDetail());
+  }
+
   private void startRestart(
       UpgradeEditor editor,
       UpgradeStep.Builder step,
       CoordinatorStatus member,
       List<CoordinatorStatus> members) {
-    Optional<CoordinatorStatus> unhealthy =
-        members.stream().filter(other -> !GroupAdministration.isHealthy(other)).findFirst();
+    Optional<String> unreadyMember = findUnreadyMember(members);
     Optional<CoordinatorStatus> follower = GroupAdministration.findFollower(members);
-    if (unhealthy.isPresent()) {
-      editor.setWaitingReason(
-          "coordinator '"
-              + unhealthy.get().getAddress()
-              + "' is not ready: "
-              + unhealthy.get().getDetail());
+    if (unreadyMember.isPresent()) {
+      editor.setWaitingReason(unreadyMember.get());
     } else if (member.getState() == CoordinatorState.COORDINATOR_STATE_LEADER
         && follower.isPresent()) {
       editor.setWaitingReason("the leadership moves to '" + follower.get().getAddress() + "'");

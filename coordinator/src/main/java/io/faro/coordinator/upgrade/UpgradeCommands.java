@@ -14,6 +14,7 @@ import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
 import io.faro.core.Limits;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.ResumeUpgradeRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.StepState;
@@ -23,8 +24,10 @@ import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
 import io.faro.transport.proto.UpgradeWave;
+import io.faro.transport.rpc.RpcException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -65,6 +68,32 @@ public final class UpgradeCommands {
 
   /** Starts an upgrade. It may replace a paused one. */
   public void startUpgrade(StartUpgradeRequest request) {
+    UpgradeRecord upgrade = planUpgrade(request);
+    if (!request.getRequestId().equals(state.getUpgrade().getRequestId())) {
+      checkStart(upgrade);
+      LOG.info(
+          "Upgrade {} to version '{}' starts",
+          upgrade.getStatus().getUpgradeId(),
+          request.getTargetVersion());
+      writeUpgrade(upgrade.toBuilder());
+    }
+  }
+
+  /** Returns why {@link #startUpgrade} would refuse {@code upgrade}. */
+  public Optional<String> findRefusal(UpgradeRecord upgrade) {
+    try {
+      checkStart(upgrade);
+      return Optional.empty();
+    } catch (RpcException e) {
+      if (e.getCode() != ErrorCode.ERROR_CODE_FAILED_PRECONDITION) {
+        throw e;
+      }
+      return Optional.of(e.getError().getMessage());
+    }
+  }
+
+  /** Returns the record with which {@code request} would start. */
+  public UpgradeRecord planUpgrade(StartUpgradeRequest request) {
     Checks.checkIdentifier("request_id", request.getRequestId());
     Limits.checkRange("wave_size", request.getWaveSize(), 0, MAX_WAVE_SIZE);
     Limits.checkRange("max_waves", request.getMaxWaves(), 0, MAX_WAVE_SIZE);
@@ -78,9 +107,29 @@ public final class UpgradeCommands {
       Checks.checkVersion(targetVersion);
       featureLevels.checkTargetVersion(targetVersion);
     }
-    if (request.getRequestId().equals(state.getUpgrade().getRequestId())) {
-      return;
-    }
+    List<UpgradeStep> steps =
+        versions.listProcesses().stream()
+            .filter(step -> step.getServerId() != 0 || !targetVersion.isEmpty())
+            .map(step -> step.toBuilder().setTargetVersion(targetVersion).build())
+            .toList();
+    UpgradeStatus.Builder status =
+        newStatus()
+            .setFinalizedVersion(versions.findFinalizedVersion(targetVersion))
+            .setTargetVersion(targetVersion)
+            .setWaveSize(request.getWaveSize() == 0 ? DEFAULT_WAVE_SIZE : request.getWaveSize())
+            .addAllSteps(steps);
+    return UpgradeRecord.newBuilder()
+        .setStatus(status)
+        .setRequestId(request.getRequestId())
+        .setWaveLimit(request.getMaxWaves())
+        .setRestartTimeoutMillis(
+            request.getRestartTimeoutMillis() == 0
+                ? settings.restartTimeout().toMillis()
+                : request.getRestartTimeoutMillis())
+        .build();
+  }
+
+  private void checkStart(UpgradeRecord upgrade) {
     UpgradeStatus previous = state.getUpgrade().getStatus();
     if (previous.getState() == UpgradeState.UPGRADE_STATE_RUNNING
         || previous.getStepsList().stream()
@@ -93,28 +142,7 @@ public final class UpgradeCommands {
     if (state.getServers().isEmpty()) {
       throw Checks.newPreconditionFailure("the cluster has no server");
     }
-    List<UpgradeStep> steps =
-        versions.listProcesses().stream()
-            .filter(step -> step.getServerId() != 0 || !targetVersion.isEmpty())
-            .map(step -> step.toBuilder().setTargetVersion(targetVersion).build())
-            .toList();
-    preflight.confirmSteps(steps);
-    UpgradeStatus.Builder status =
-        newStatus()
-            .setFinalizedVersion(versions.findFinalizedVersion(targetVersion))
-            .setTargetVersion(targetVersion)
-            .setWaveSize(request.getWaveSize() == 0 ? DEFAULT_WAVE_SIZE : request.getWaveSize())
-            .addAllSteps(steps);
-    LOG.info("Upgrade {} to version '{}' starts", status.getUpgradeId(), targetVersion);
-    writeUpgrade(
-        UpgradeRecord.newBuilder()
-            .setStatus(status)
-            .setRequestId(request.getRequestId())
-            .setWaveLimit(request.getMaxWaves())
-            .setRestartTimeoutMillis(
-                request.getRestartTimeoutMillis() == 0
-                    ? settings.restartTimeout().toMillis()
-                    : request.getRestartTimeoutMillis()));
+    preflight.confirmSteps(upgrade.getStatus().getStepsList());
   }
 
   public void pauseUpgrade() {

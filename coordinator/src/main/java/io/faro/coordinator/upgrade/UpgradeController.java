@@ -6,29 +6,27 @@ import io.faro.coordinator.maintenance.ServerVerifier;
 import io.faro.coordinator.maintenance.VerificationResult;
 import io.faro.coordinator.membership.Membership;
 import io.faro.coordinator.proto.LockRecord;
-import io.faro.coordinator.proto.LockedServer;
 import io.faro.coordinator.proto.ServerRecord;
+import io.faro.coordinator.proto.UpgradeRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.CoordinatorGroup;
 import io.faro.coordinator.state.LeaderClock;
 import io.faro.coordinator.state.StateWriter;
-import io.faro.core.placement.Waves;
-import io.faro.transport.DiskReports;
 import io.faro.transport.proto.StepState;
+import io.faro.transport.proto.SuccessorOrder;
+import io.faro.transport.proto.UpgradePlan;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
 import io.faro.transport.proto.UpgradeStepOrBuilder;
 import io.faro.transport.proto.UpgradeWave;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +43,7 @@ public final class UpgradeController {
    * With disk durability, readers that waited out one wave get this multiple of its duration to
    * finish before the next wave starts.
    */
-  private static final int WAVE_SPACING_FACTOR = 2;
+  static final int WAVE_SPACING_FACTOR = 2;
 
   /** A server that is removed and joins again has its name, but another id. */
   private record ProcessKey(int serverId, String name) {
@@ -63,6 +61,9 @@ public final class UpgradeController {
   private final Applications applications;
   private final CoordinatorUpgrader coordinatorUpgrader;
   private final FleetVersions versions;
+  private final WavePlanner planner;
+  private final SuccessorOrders successors;
+  private final UpgradeForecast forecast;
   private UpcomingServers upcomingServers = UpcomingServers.NONE;
   private String waitingReason = "";
   private long lastWaveEndMillis;
@@ -85,6 +86,12 @@ public final class UpgradeController {
     this.applications = applications;
     this.coordinatorUpgrader = new CoordinatorUpgrader(clock, writer, group);
     this.versions = new FleetVersions(state, group);
+    this.planner = new WavePlanner(state, membership);
+    this.successors = new SuccessorOrders(state, membership, planner);
+    this.forecast =
+        new UpgradeForecast(clock, state, membership, locks, applications, group, planner);
+    // A response without an order would end the successors that the last leader has ordered.
+    successors.update(listAllowedWaves(new UpgradeEditor(state.getUpgrade())));
   }
 
   /** Takes every step that the current state allows. */
@@ -114,14 +121,25 @@ public final class UpgradeController {
     return upcomingServers;
   }
 
+  public Optional<SuccessorOrder> findSuccessorOrder(ServerRecord server) {
+    return successors.findOrder(server);
+  }
+
   public UpgradeStatus describeUpgrade() {
     UpgradeEditor editor = new UpgradeEditor(state.getUpgrade());
-    int plannedWaveCount = editor.getStatus().getWavesCount() + planWaves(editor).size();
+    List<List<UpgradeStep.Builder>> waves = planner.planWaves(editor);
+    long remainingMillis = forecast.estimateRemainingMillis(editor, waves);
     return editor
         .getStatus()
         .setWaitingReason(waitingReason)
-        .setPlannedWaveCount(plannedWaveCount)
+        .setPlannedWaveCount(editor.getStatus().getWavesCount() + waves.size())
+        .setRemainingMillis(remainingMillis)
         .build();
+  }
+
+  /** Returns what {@code upgrade}, which has not started, would do. */
+  public UpgradePlan.Builder describePlan(UpgradeRecord upgrade) {
+    return forecast.describePlan(upgrade);
   }
 
   /** Checks the servers of the current wave, and returns whether any is still restarting. */
@@ -167,7 +185,7 @@ public final class UpgradeController {
   private boolean hasFollowedEarlierOrder(UpgradeStepOrBuilder step, ServerRecord server) {
     return step.getEarlierOrderPending()
         && server.getRegistration().getIncarnation() != step.getDrainedIncarnation()
-        && !runsExpectedVersion(step);
+        && !planner.runsExpectedVersion(step);
   }
 
   private VerificationResult verifyServer(UpgradeStepOrBuilder step, ServerRecord server) {
@@ -196,7 +214,7 @@ public final class UpgradeController {
   private void startNextRestart(UpgradeEditor editor) {
     for (UpgradeStep.Builder step : editor.listServerSteps(StepState.STEP_STATE_PENDING)) {
       ServerRecord server = state.findServer(step.getServerId());
-      if (server != null && isAtTargetVersion(step, server)) {
+      if (server != null && WavePlanner.isAtTargetVersion(step, server)) {
         step.setState(StepState.STEP_STATE_DONE);
       }
     }
@@ -204,7 +222,7 @@ public final class UpgradeController {
     if (!editor.isRunning()) {
       return;
     }
-    List<List<UpgradeStep.Builder>> waves = planWaves(editor);
+    List<List<UpgradeStep.Builder>> waves = planner.planWaves(editor);
     if (!waves.isEmpty()) {
       List<UpgradeStep.Builder> wave = waves.get(0);
       if (!editor.pauseAtWaveLimit()) {
@@ -255,45 +273,6 @@ public final class UpgradeController {
     return reopened;
   }
 
-  /**
-   * A retried step is verified even so, because its last drain order may have named another
-   * version.
-   */
-  private static boolean isAtTargetVersion(UpgradeStepOrBuilder step, ServerRecord server) {
-    return !step.getRetry()
-        && !step.getTargetVersion().isEmpty()
-        && step.getTargetVersion().equals(server.getRegistration().getVersion());
-  }
-
-  /** Returns the remaining waves in order. Each is of one domain, and retried steps are first. */
-  private List<List<UpgradeStep.Builder>> planWaves(UpgradeEditor editor) {
-    List<List<UpgradeStep.Builder>> waves = new ArrayList<>();
-    List<UpgradeStep.Builder> pending = editor.listServerSteps(StepState.STEP_STATE_PENDING);
-    for (boolean retry : List.of(true, false)) {
-      waves.addAll(
-          Waves.planWaves(
-              pending.stream()
-                  .filter(step -> step.getRetry() == retry && isEligible(step))
-                  .toList(),
-              step -> getServer(step).getMember().getDomain(),
-              editor.getStatus().getWaveSize()));
-    }
-    return waves;
-  }
-
-  private boolean isEligible(UpgradeStepOrBuilder step) {
-    ServerRecord server = state.findServer(step.getServerId());
-    return server != null
-        && !isAtTargetVersion(step, server)
-        && server.getDecommissionMapVersion() == 0
-        && (!server.getDead() || isFirstRollbackOfUnverifiedServer(step));
-  }
-
-  /** Such a server may be down, and is expected to return with the previous version. */
-  private static boolean isFirstRollbackOfUnverifiedServer(UpgradeStepOrBuilder step) {
-    return step.getRetry() && step.getDrainedIncarnation() == 0;
-  }
-
   private Optional<String> findBlockingReason(
       UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
     if (applications.hasDiskDurability()) {
@@ -307,23 +286,16 @@ public final class UpgradeController {
                 + " s more to finish");
       }
     }
-    return wave.stream()
-        .filter(step -> !isFirstRollbackOfUnverifiedServer(step))
-        .map(this::getServer)
-        .filter(server -> !membership.isLive(server) || server.getDrained())
-        .findFirst()
-        .map(server -> "server '" + Membership.getName(server) + "' is restarting or silent")
-        .or(() -> wave.stream().map(this::getServer).flatMap(this::describeHungDisks).findFirst());
+    return planner.findUnreadyServer(wave).or(() -> findUnreadySuccessor(editor, wave));
   }
 
-  /** A process with a thread in uninterruptible I/O closes its ports, but cannot exit. */
-  private Stream<String> describeHungDisks(ServerRecord server) {
-    return membership.getActivity(server).getHeartbeat().getLoad().getDisksList().stream()
-        .filter(disk -> membership.isLive(server) && DiskReports.isHung(disk))
-        .map(
-            disk ->
-                "server '%s' could not exit, because its disk %s hangs"
-                    .formatted(Membership.getName(server), disk.getPath()));
+  /** A rollback goes on without the overlap, because its servers may run a faulty version. */
+  private Optional<String> findUnreadySuccessor(
+      UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
+    Optional<String> failure =
+        successors.findFailure(wave).filter(reason -> !editor.getStatus().getRollback());
+    failure.ifPresent(editor::pauseForFailure);
+    return failure.or(() -> successors.findStartingSuccessor(wave));
   }
 
   private Optional<String> tryStartWave(UpgradeEditor editor, List<UpgradeStep.Builder> wave) {
@@ -334,21 +306,12 @@ public final class UpgradeController {
             .setReason(
                 "wave " + (status.getWavesCount() + 1) + " of upgrade " + status.getUpgradeId())
             .setTtlMillis(editor.getRestartTimeoutMillis());
-    for (UpgradeStep.Builder step : wave) {
-      lock.addServers(
-          LockedServer.newBuilder()
-              .setServerId(step.getServerId())
-              .setIncarnation(chooseDrainedIncarnation(step))
-              .setTargetVersion(
-                  runsExpectedVersion(step)
-                      ? step.getTargetVersion()
-                      : FleetVersions.getExpectedVersion(step)));
-    }
-    Optional<String> obstacle = locks.tryAcquire(lock, wave.stream().map(this::getServer).toList());
-    if (obstacle.isEmpty()) {
+    wave.forEach(step -> lock.addServers(planner.planRestart(step)));
+    Optional<String> blockingReason = locks.tryAcquire(lock, planner.listServers(wave));
+    if (blockingReason.isEmpty()) {
       wave.forEach(
           step ->
-              step.setDrainedIncarnation(chooseDrainedIncarnation(step))
+              step.setDrainedIncarnation(planner.chooseDrainedIncarnation(step))
                   .setState(StepState.STEP_STATE_RESTARTING));
       status.addWaves(
           UpgradeWave.newBuilder()
@@ -356,43 +319,25 @@ public final class UpgradeController {
               .addAllServerIds(wave.stream().map(UpgradeStep.Builder::getServerId).toList())
               .setStartEpochMillis(clock.getEpochMillis()));
     }
-    return obstacle;
+    return blockingReason;
   }
 
-  /**
-   * Returns the incarnation that must exit. If a retried server already runs a later one with the
-   * target version, that is the earlier one, so the server is verified and not restarted again.
-   */
-  private long chooseDrainedIncarnation(UpgradeStepOrBuilder step) {
-    return step.getDrainedIncarnation() != 0 && runsExpectedVersion(step)
-        ? step.getDrainedIncarnation()
-        : getServer(step).getRegistration().getIncarnation();
-  }
-
-  private boolean runsExpectedVersion(UpgradeStepOrBuilder step) {
-    return getServer(step)
-        .getRegistration()
-        .getVersion()
-        .equals(FleetVersions.getExpectedVersion(step));
+  private List<List<UpgradeStep.Builder>> listAllowedWaves(UpgradeEditor editor) {
+    return planner.planWaves(editor).stream().limit(editor.getAllowedWaveCount()).toList();
   }
 
   private void updateUpcomingServers(UpgradeEditor editor) {
+    List<List<UpgradeStep.Builder>> waves = listAllowedWaves(editor);
+    Set<Integer> changedIds = successors.update(waves);
     UpcomingServers updated =
         UpcomingServers.select(
-            planWaves(editor).stream().limit(editor.getAllowedWaveCount()).toList(),
-            editor.estimateWaveMillis(clock.getEpochMillis()),
-            state.getServers().size());
-    List<Integer> addedIds =
-        updated.flushAheadIds().stream()
-            .filter(serverId -> !upcomingServers.flushAheadIds().contains(serverId))
-            .toList();
-    if (!addedIds.isEmpty()) {
-      membership.requestHeartbeats(addedIds);
+            waves, editor.estimateWaveMillis(clock.getEpochMillis()), state.getServers().size());
+    updated.flushAheadIds().stream()
+        .filter(serverId -> !upcomingServers.flushAheadIds().contains(serverId))
+        .forEach(changedIds::add);
+    if (!changedIds.isEmpty()) {
+      membership.requestHeartbeats(changedIds);
     }
     upcomingServers = updated;
-  }
-
-  private ServerRecord getServer(UpgradeStepOrBuilder step) {
-    return Objects.requireNonNull(state.findServer(step.getServerId()));
   }
 }

@@ -8,6 +8,7 @@ import io.faro.transport.proto.StepState;
 import io.faro.transport.proto.UpgradeState;
 import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.UpgradeStep;
+import io.faro.transport.proto.UpgradeWave;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
@@ -81,7 +82,7 @@ final class UpgradeEditor {
 
   /** Returns the duration of the last finished wave, or 0. */
   long getLastWaveMillis() {
-    return listFinishedWaveMillis().reduce(0, (earlier, later) -> later);
+    return listFinishedWaveMillis(status.getWavesList()).reduce(0, (earlier, later) -> later);
   }
 
   /**
@@ -89,7 +90,7 @@ final class UpgradeEditor {
    * the last one started if that is longer.
    */
   long estimateWaveMillis(long nowEpochMillis) {
-    long shortestMillis = listFinishedWaveMillis().min().orElse(0);
+    long shortestMillis = listFinishedWaveMillis(status.getWavesList()).min().orElse(0);
     long lastStartMillis =
         status.getWavesCount() == 0
             ? status.getStartEpochMillis()
@@ -133,8 +134,8 @@ final class UpgradeEditor {
     }
   }
 
-  private LongStream listFinishedWaveMillis() {
-    return status.getWavesList().stream()
+  static LongStream listFinishedWaveMillis(List<UpgradeWave> waves) {
+    return waves.stream()
         .filter(wave -> wave.getEndEpochMillis() != 0)
         .mapToLong(wave -> wave.getEndEpochMillis() - wave.getStartEpochMillis());
   }

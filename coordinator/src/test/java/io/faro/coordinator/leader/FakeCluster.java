@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.faro.coordinator.config.CoordinatorSettings;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
+import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.core.Address;
 import io.faro.core.FeatureLevel;
 import io.faro.transport.ServerLoads;
@@ -17,6 +18,8 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RenewLeaseRequest;
 import io.faro.transport.proto.ServerStatus;
+import io.faro.transport.proto.UpgradeState;
+import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -109,6 +113,21 @@ final class FakeCluster {
         .hasMessageContaining(expectedText)
         .isInstanceOfSatisfying(
             RpcException.class, failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
+  }
+
+  void runUpgradeCommand(Consumer<UpgradeCommands> command) {
+    call(current -> current.runUpgradeCommand(command));
+  }
+
+  UpgradeStatus waitWhileUpgradeRuns() {
+    for (int seconds = 0; seconds < 7_200; seconds++) {
+      UpgradeStatus status = call(current -> current.upgradeController.describeUpgrade());
+      if (status.getState() != UpgradeState.UPGRADE_STATE_RUNNING) {
+        return status;
+      }
+      runSeconds(1);
+    }
+    throw new AssertionError("the upgrade is still running: " + getStatus().getUpgrade());
   }
 
   ClusterStatus getStatus() {

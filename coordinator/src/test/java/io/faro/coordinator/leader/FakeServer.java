@@ -18,6 +18,9 @@ import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ShuffleDeletion;
+import io.faro.transport.proto.SuccessorOrder;
+import io.faro.transport.proto.SuccessorState;
+import io.faro.transport.proto.SuccessorStatus;
 import io.faro.transport.proto.TargetVersionRequest;
 import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.RpcException;
@@ -29,6 +32,9 @@ import java.util.stream.Collectors;
 
 /** The control behaviour of a server and its supervisor. Tests set the fields to inject faults. */
 final class FakeServer {
+  private static final SuccessorStatus IDLE_SUCCESSOR =
+      SuccessorStatus.newBuilder().setState(SuccessorState.SUCCESSOR_STATE_IDLE).build();
+
   final String name;
   String address;
   String ipAddress = "127.0.0.1";
@@ -44,6 +50,13 @@ final class FakeServer {
   CompletableFuture<Empty> checkResult =
       CompletableFuture.completedFuture(Empty.getDefaultInstance());
   boolean checksVersions = true;
+
+  /** How long a successor takes to start; null if the server cannot overlap its processes. */
+  Duration successorDelay;
+
+  SuccessorStatus successor = IDLE_SUCCESSOR;
+  int successorStartCount;
+  int handoverCount;
   boolean silent;
 
   /** The server waits for a heartbeat that is in the leader's backlog. */
@@ -91,6 +104,7 @@ final class FakeServer {
     registered = false;
     drained = false;
     lossCount = 0;
+    successor = IDLE_SUCCESSOR;
     sendRequest();
   }
 
@@ -198,6 +212,9 @@ final class FakeServer {
                     .setWriteRefusal(writeRefusal)
                     .setRetainedBytes(retainedBytes)
                     .addDisks(disk));
+    if (successorDelay != null) {
+      request.setSuccessor(successor);
+    }
     if (lastResponse.getSendInventory()) {
       request.setInventory(inventory);
     }
@@ -238,17 +255,54 @@ final class FakeServer {
     if (appliesDeletions && response.getDeletionsCount() > 0) {
       removeShuffles(response.getDeletionsList());
     }
+    if (successorDelay != null) {
+      obeySuccessorOrder(response.getSuccessorOrder());
+    }
     DrainOrder order = response.getDrainOrder();
     boolean wasDrained = drained;
     drained = order.getIncarnation() == incarnation && drainFailure.isEmpty();
     if (drained && !order.getAwaitSignal()) {
       drainExitCount++;
+      if (successor.getState() == SuccessorState.SUCCESSOR_STATE_READY
+          && successor.getTargetVersion().equals(order.getTargetVersion())) {
+        handoverCount++;
+      }
       cluster.recordDrainExit(this);
       terminate();
       scheduleRestart(order.getTargetVersion());
     } else if (drained != wasDrained) {
       // A server reports each change of its drain state at once.
       cluster.time.execute(() -> sendRequest());
+    }
+  }
+
+  private void obeySuccessorOrder(SuccessorOrder order) {
+    String target = order.getTargetVersion();
+    if (order.getIncarnation() != incarnation) {
+      successor = IDLE_SUCCESSOR;
+    } else if (successor.equals(IDLE_SUCCESSOR) || !successor.getTargetVersion().equals(target)) {
+      int startNumber = ++successorStartCount;
+      successor =
+          SuccessorStatus.newBuilder()
+              .setState(SuccessorState.SUCCESSOR_STATE_STARTING)
+              .setTargetVersion(target)
+              .build();
+      cluster.time.schedule(successorDelay, () -> finishSuccessorStart(startNumber));
+    }
+  }
+
+  private void finishSuccessorStart(int startNumber) {
+    if (startNumber == successorStartCount && !successor.equals(IDLE_SUCCESSOR)) {
+      boolean failed = unstartableVersions.contains(successor.getTargetVersion());
+      successor =
+          successor.toBuilder()
+              .setState(
+                  failed
+                      ? SuccessorState.SUCCESSOR_STATE_FAILED
+                      : SuccessorState.SUCCESSOR_STATE_READY)
+              .setFailure(failed ? "exit code 1" : "")
+              .build();
+      sendRequest();
     }
   }
 

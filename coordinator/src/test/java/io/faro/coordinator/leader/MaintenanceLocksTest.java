@@ -320,6 +320,18 @@ class MaintenanceLocksTest {
   }
 
   @Test
+  void admissionWaitsWhileFlowControlHoldsManyBuffersButNotForOneSlowServer() {
+    cluster.servers.forEach(each -> each.dirtyBytes = 50);
+    cluster.servers.subList(1, 11).forEach(each -> each.dirtyBytes = 87);
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").getWaitingReason()).contains("no headroom", "10 of 19 servers");
+
+    cluster.servers.subList(2, 11).forEach(each -> each.dirtyBytes = 50);
+    cluster.runSeconds(2);
+    assertThat(acquire("s1").hasLock()).isTrue();
+  }
+
+  @Test
   void recentWritesDelayTheDrainInsteadOfTheAdmission() {
     server.underReplicatedBytes = 7;
     server.recentWriteBytes = 7;

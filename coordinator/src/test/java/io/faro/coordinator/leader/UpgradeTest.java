@@ -2,7 +2,6 @@ package io.faro.coordinator.leader;
 
 import static io.faro.transport.proto.UpgradeState.UPGRADE_STATE_COMPLETED;
 import static io.faro.transport.proto.UpgradeState.UPGRADE_STATE_PAUSED;
-import static io.faro.transport.proto.UpgradeState.UPGRADE_STATE_RUNNING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -26,7 +25,6 @@ import io.faro.transport.proto.WriteRefusal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -77,7 +75,7 @@ class UpgradeTest {
     cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(90));
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
-    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("").build()));
     cluster.runSeconds(5);
     assertThat(listFlushingServers()).containsExactly("s2", "s3", "s4", "s5", "s6", "s7");
 
@@ -92,7 +90,7 @@ class UpgradeTest {
     cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(10));
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
-    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("").build()));
     cluster.runSeconds(5);
 
     assertThat(listFlushingServers()).hasSize(11);
@@ -108,7 +106,7 @@ class UpgradeTest {
     cluster.servers.get(11).retainedBytes = 66;
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
-    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("").build()));
     cluster.runSeconds(5);
 
     assertThat(cluster.servers)
@@ -126,7 +124,7 @@ class UpgradeTest {
     cluster.servers.forEach(server -> server.retainedBytes = 40);
     long applicationId =
         cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId("r"));
-    runCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("").build()));
     cluster.runSeconds(5);
 
     assertThat(cluster.getServerLoads(applicationId))
@@ -148,11 +146,11 @@ class UpgradeTest {
 
   @Test
   void pauseLetsTheWaveFinishAndASecondStartIsRefusedWhileRunning() {
-    runCommand(commands -> commands.startUpgrade(newRequest("2").build()));
-    runCommand(commands -> commands.startUpgrade(newRequest("2").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("2").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("2").build()));
     assertThatThrownBy(() -> runUpgrade(newRequest("2").setRequestId("other")))
         .hasMessageContaining("in progress");
-    runCommand(UpgradeCommands::pauseUpgrade);
+    cluster.runUpgradeCommand(UpgradeCommands::pauseUpgrade);
     cluster.runSeconds(30);
     assertThat(cluster.drainExits).hasSize(1);
     assertThat(cluster.getStatus().getUpgrade().getSteps(0).getState())
@@ -194,7 +192,7 @@ class UpgradeTest {
     assertThat(runUpgrade(newRequest("2")).getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
     deadServer.start();
     cluster.runSeconds(1);
-    assertThatThrownBy(() -> runCommand(UpgradeCommands::finalizeUpgrade))
+    assertThatThrownBy(() -> cluster.runUpgradeCommand(UpgradeCommands::finalizeUpgrade))
         .hasMessageContaining("versions [2, 1]");
 
     assertThat(runUpgrade(newRequest("2").setRequestId("again")).getWavesCount()).isEqualTo(1);
@@ -207,8 +205,8 @@ class UpgradeTest {
     failedServer.unstartableVersions = Set.of("2");
     assertFailed(runUpgrade(newRequest("2")), "server 's3' has not returned after 300 s");
     cluster.runSeconds(30);
-    runCommand(UpgradeCommands::rollBackUpgrade);
-    UpgradeStatus status = waitWhileRunning();
+    cluster.runUpgradeCommand(UpgradeCommands::rollBackUpgrade);
+    UpgradeStatus status = cluster.waitWhileUpgradeRuns();
 
     assertThat(status.getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
     assertThat(status.getWavesList())
@@ -229,36 +227,36 @@ class UpgradeTest {
     assertFailed(resumeUpgrade(), "server 's2' has not returned after 300 s");
     cluster.runSeconds(30);
 
-    runCommand(UpgradeCommands::rollBackUpgrade);
+    cluster.runUpgradeCommand(UpgradeCommands::rollBackUpgrade);
 
-    assertThat(waitWhileRunning().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
+    assertThat(cluster.waitWhileUpgradeRuns().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
     assertThat(cluster.servers.get(0).version).isEqualTo("1");
   }
 
   @Test
   void resumeChangesTheWaveLimitOfARunningUpgrade() {
-    runCommand(commands -> commands.startUpgrade(newRequest("2").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("2").build()));
     ResumeUpgradeRequest oneWave = ResumeUpgradeRequest.newBuilder().setMaxWaves(1).build();
-    runCommand(commands -> commands.resumeUpgrade(oneWave));
-    assertThat(waitWhileRunning().getWavesCount()).isEqualTo(2);
+    cluster.runUpgradeCommand(commands -> commands.resumeUpgrade(oneWave));
+    assertThat(cluster.waitWhileUpgradeRuns().getWavesCount()).isEqualTo(2);
 
-    runCommand(commands -> commands.resumeUpgrade(oneWave));
+    cluster.runUpgradeCommand(commands -> commands.resumeUpgrade(oneWave));
     // A retry of the request, after its wave has started.
-    runCommand(commands -> commands.resumeUpgrade(oneWave));
-    assertThat(waitWhileRunning().getWavesCount()).isEqualTo(3);
+    cluster.runUpgradeCommand(commands -> commands.resumeUpgrade(oneWave));
+    assertThat(cluster.waitWhileUpgradeRuns().getWavesCount()).isEqualTo(3);
 
-    runCommand(commands -> commands.resumeUpgrade(oneWave));
+    cluster.runUpgradeCommand(commands -> commands.resumeUpgrade(oneWave));
     assertThat(resumeUpgrade().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
   }
 
   @Property(tries = 40, seed = "1")
   void rollbackAtAnyMomentRestoresEveryVersion(@ForAll long seed) {
     cluster = new FakeCluster(3, seed);
-    runCommand(commands -> commands.startUpgrade(newRequest("2").build()));
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("2").build()));
     cluster.time.runFor(Duration.ofMillis(cluster.time.getRandom().nextInt(9_000)));
-    runCommand(UpgradeCommands::rollBackUpgrade);
+    cluster.runUpgradeCommand(UpgradeCommands::rollBackUpgrade);
 
-    assertThat(waitWhileRunning().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
+    assertThat(cluster.waitWhileUpgradeRuns().getState()).isEqualTo(UPGRADE_STATE_COMPLETED);
     cluster.runSeconds(5);
     assertThat(cluster.servers).allMatch(server -> server.running && server.version.equals("1"));
     assertThat(cluster.group.listMembers())
@@ -284,7 +282,8 @@ class UpgradeTest {
         cluster.registerApplication(
             RegisterApplicationRequest.newBuilder().setRequestId("r").setDiskDurability(true));
     FakeServer reporter = cluster.servers.get(4);
-    runCommand(commands -> commands.startUpgrade(newRequest("").setMaxWaves(2).build()));
+    cluster.runUpgradeCommand(
+        commands -> commands.startUpgrade(newRequest("").setMaxWaves(2).build()));
     cluster.runSeconds(80);
     reporter.inventory = newDelayedReadReport(applicationId, 30_000);
     cluster.runSeconds(1_000);
@@ -375,8 +374,8 @@ class UpgradeTest {
   }
 
   private UpgradeStatus runUpgrade(StartUpgradeRequest.Builder request) {
-    runCommand(commands -> commands.startUpgrade(request.build()));
-    return waitWhileRunning();
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(request.build()));
+    return cluster.waitWhileUpgradeRuns();
   }
 
   private List<String> listFlushingServers() {
@@ -387,22 +386,8 @@ class UpgradeTest {
   }
 
   private UpgradeStatus resumeUpgrade() {
-    runCommand(commands -> commands.resumeUpgrade(ResumeUpgradeRequest.getDefaultInstance()));
-    return waitWhileRunning();
-  }
-
-  private void runCommand(Consumer<UpgradeCommands> command) {
-    cluster.call(leader -> leader.runUpgradeCommand(command));
-  }
-
-  private UpgradeStatus waitWhileRunning() {
-    for (int seconds = 0; seconds < 7_200; seconds++) {
-      UpgradeStatus status = cluster.call(leader -> leader.upgradeController.describeUpgrade());
-      if (status.getState() != UPGRADE_STATE_RUNNING) {
-        return status;
-      }
-      cluster.runSeconds(1);
-    }
-    throw new AssertionError("the upgrade is still running: " + cluster.getStatus().getUpgrade());
+    cluster.runUpgradeCommand(
+        commands -> commands.resumeUpgrade(ResumeUpgradeRequest.getDefaultInstance()));
+    return cluster.waitWhileUpgradeRuns();
   }
 }

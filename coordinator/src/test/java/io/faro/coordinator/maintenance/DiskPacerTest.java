@@ -56,18 +56,6 @@ class DiskPacerTest {
     assertThat(pacer.findBlockingReason(nowMillis)).isEmpty();
   }
 
-  @Test
-  void waitsForACacheHandoffUpTo20Seconds() {
-    pacer.recordMaintenance(nowMillis);
-    load.setLoadingStandby(true);
-
-    runLoad(19, 0, 5);
-    assertThat(pacer.findBlockingReason(nowMillis)).isPresent();
-
-    runLoad(1, 0, 5);
-    assertThat(pacer.findBlockingReason(nowMillis)).isEmpty();
-  }
-
   private void runLoad(int seconds, long readRate, long writeRate) {
     for (int second = 0; second < seconds; second++) {
       nowMillis += 1_000;
