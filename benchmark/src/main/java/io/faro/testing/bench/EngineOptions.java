@@ -69,6 +69,12 @@ public final class EngineOptions {
     };
   }
 
+  /** Returns the number of servers that receive each block. */
+  public int getCopyCount() {
+    String value = clientOptions.getOrDefault(ClientOptions.DURABILITY.key(), durability.name());
+    return value.equalsIgnoreCase(Durability.REPLICATED.name()) ? 2 : 1;
+  }
+
   public void describeEngine(Report report) {
     report.put("engine", engineClassName == null ? toLowerCase(kind) : engineClassName);
     if (kind == EngineKind.SPARK) {

@@ -29,10 +29,12 @@ class ScenarioIT {
             "--warm-up=1s",
             "--jobs-per-s-per-server=2",
             "--upgrade-timeout=3m",
+            "--fault=leader",
             "--plot=" + plotFile);
 
     assertThat(report.get("restarted_servers").asInt()).isEqualTo(3);
     assertThat(report.get("disturbed_jobs").asInt()).isPositive();
+    assertThat(report.get("fault_s").asDouble()).isPositive();
     assertThat(plotFile).content().contains("3 servers restarted in 3 waves");
   }
 

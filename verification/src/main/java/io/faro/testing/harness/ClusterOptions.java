@@ -104,6 +104,10 @@ public final class ClusterOptions {
     return this;
   }
 
+  public void raiseCoordinatorCount(int minCount) {
+    coordinatorCount = Math.max(coordinatorCount, minCount);
+  }
+
   /** Returns whether {@link #openCluster} starts the processes. */
   public boolean isLocal() {
     return coordinators == null;

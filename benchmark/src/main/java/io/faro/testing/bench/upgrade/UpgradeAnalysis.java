@@ -1,5 +1,7 @@
 package io.faro.testing.bench.upgrade;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.harness.FleetSample;
@@ -9,6 +11,7 @@ import io.faro.testing.scenario.Percentiles;
 import io.faro.testing.scenario.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +24,8 @@ final class UpgradeAnalysis {
       return job.plannedByteCount() >= minBytes && job.plannedByteCount() < maxBytes;
     }
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(UpgradeAnalysis.class);
 
   private static final List<SizeClass> SIZE_CLASSES =
       List.of(
@@ -56,8 +61,10 @@ final class UpgradeAnalysis {
     Fleet fleet = recording.fleet();
     if (fleet != null) {
       UpgradeTargets targets =
-          UpgradeTargets.selectTargets(recording.workload(), fleet.restartDelaySeconds());
-      reportDelays(report, fleet.upgrade(), targets);
+          UpgradeTargets.selectTargets(
+              recording.workload(), fleet.restartDelaySeconds(), fleet.restartedServerCount());
+      reportFault(report, fleet);
+      reportDelays(report, fleet, targets);
       reportFleet(report, fleet, targets);
       reportTraffic(report, fleet, allJobs);
     }
@@ -68,7 +75,7 @@ final class UpgradeAnalysis {
                 Collectors.partitioningBy(
                     job ->
                         job.computeEndEpochMillis() >= recording.undisturbed().startEpochMillis()));
-    report.addTransferStatistics(jobsByMeasured.getOrDefault(true, List.of()), 1, 1);
+    report.addTransferStatistics(jobsByMeasured.getOrDefault(true, List.of()), 1, 0.1);
     TransferStatistics.mergeAll(jobsByMeasured.getOrDefault(false, List.of()))
         .ifPresent(
             statistics -> {
@@ -81,16 +88,43 @@ final class UpgradeAnalysis {
     report.put("top_percent_byte_share", computeTopPercentShare());
   }
 
-  private void reportDelays(Report report, Interval upgrade, UpgradeTargets targets) {
-    List<JobDelay> disturbed = selectDelays(delays, upgrade::overlaps);
+  /** The exit code stays that of the promises, which such a run still checks. */
+  static void markVoid(Report report, String reason) {
+    LOG.warn("The timings of this run are void: {}", reason);
+    report.put("void", reason);
+  }
+
+  private void reportFault(Report report, Fleet fleet) {
+    UpgradeFault fault = recording.workload().fault();
+    if (fault == null) {
+      return;
+    }
+    report.put("fault", fault.toString());
+    if (fleet.fault() == null) {
+      markVoid(report, "the upgrade ended before its fault");
+    } else {
+      report.put("fault_s", fleet.fault().computeSeconds());
+    }
+  }
+
+  /** With a fault, the percentiles cover the jobs that overlap it, and the maximum all jobs. */
+  private void reportDelays(Report report, Fleet fleet, UpgradeTargets targets) {
+    Interval measured = Objects.requireNonNullElse(fleet.fault(), fleet.upgrade());
+    List<JobDelay> disturbed = selectDelays(delays, measured::overlaps);
     Percentiles percentiles = toPercentiles(disturbed);
-    report.put("disturbed_jobs", recording.jobs().stream().filter(upgrade::overlaps).count());
+    report.put("disturbed_jobs", recording.jobs().stream().filter(measured::overlaps).count());
     report.put("compared_jobs", disturbed.size());
     report.put("added_delay_p50_s", percentiles.getPercentile(50));
     report
         .put("added_delay_p99_s", percentiles.getPercentile(99))
         .expectAtMost(targets.delayP99Seconds());
-    Report.Field maxDelay = report.put("added_delay_max_s", percentiles.getPercentile(100));
+    Report.Field maxDelay =
+        report.put(
+            "added_delay_max_s",
+            toPercentiles(
+                    selectDelays(
+                        delays, job -> measured.overlaps(job) || fleet.upgrade().overlaps(job)))
+                .getPercentile(100));
     if (Double.isFinite(targets.delayMaxSeconds())) {
       maxDelay.expectAtMost(targets.delayMaxSeconds());
     }
@@ -102,7 +136,7 @@ final class UpgradeAnalysis {
     report.put("added_delay_p99_s_by_bytes", JobDelay.computeByteWeightedPercentile(disturbed, 99));
     report.put(
         "delay_over_best_p99_s",
-        toPercentiles(selectDelays(delaysOverBest, upgrade::overlaps)).getPercentile(99));
+        toPercentiles(selectDelays(delaysOverBest, measured::overlaps)).getPercentile(99));
     // Arrivals are open-loop, so work that the servers cannot keep up with delays each later job.
     SimpleRegression trend = new SimpleRegression();
     selectDelays(delaysOverBest, this::arrivesAfterWarmUp)
@@ -127,6 +161,13 @@ final class UpgradeAnalysis {
   private void reportTraffic(Report report, Fleet fleet, List<JobRecord> allJobs) {
     List<FleetSample> samples = fleet.samples();
     if (samples.size() >= 2) {
+      TrafficAnalysis.reportOfferedLoad(
+          report,
+          samples,
+          recording.workload(),
+          recording.undisturbed(),
+          new Interval(
+              recording.undisturbed().startEpochMillis(), fleet.upgrade().endEpochMillis()));
       TrafficAnalysis.reportServedBytes(report, samples, allJobs);
       TrafficAnalysis.reportInterval(report, "", samples, fleet.upgrade());
       TrafficAnalysis.reportInterval(report, "undisturbed_", samples, recording.undisturbed());

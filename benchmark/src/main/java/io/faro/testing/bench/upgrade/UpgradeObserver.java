@@ -78,7 +78,11 @@ final class UpgradeObserver {
     return samples.isEmpty() ? 0 : samples.get(samples.size() - 1).meanDirtyFraction();
   }
 
-  synchronized Fleet toFleet(Interval interval, @Nullable String failure, Duration restartDelay) {
+  synchronized Fleet toFleet(
+      Interval interval,
+      @Nullable String failure,
+      Duration restartDelay,
+      @Nullable Interval fault) {
     List<Interval> waves = new ArrayList<>();
     for (UpgradeWave wave : wavesByStart.values()) {
       long end =
@@ -92,7 +96,8 @@ final class UpgradeObserver {
         restartDelay.toMillis() / 1000.0,
         serverCount,
         waves,
-        List.copyOf(samples));
+        List.copyOf(samples),
+        fault);
   }
 
   private synchronized void recordSample(FleetSample sample) {

@@ -26,7 +26,11 @@ record UpgradeRecording(
     List<JobRecord> burstJobs,
     SortedMap<Long, Integer> openMapAttempts) {
   /** The options of the load that the targets depend on. */
-  record Workload(double readDelaySeconds, double megabytesPerSecondPerServer) {}
+  record Workload(
+      double readDelaySeconds,
+      double megabytesPerSecondPerServer,
+      int copyCount,
+      @Nullable UpgradeFault fault) {}
 
   record Interval(long startEpochMillis, long endEpochMillis) {
     double computeSeconds() {
@@ -52,6 +56,7 @@ record UpgradeRecording(
    * What shard 0 observed of the servers.
    *
    * @param failure why the upgrade did not finish; null if it did
+   * @param fault when the fault lasted; null if there was none
    */
   record Fleet(
       Interval upgrade,
@@ -59,7 +64,8 @@ record UpgradeRecording(
       double restartDelaySeconds,
       int restartedServerCount,
       List<Interval> waves,
-      List<FleetSample> samples) {}
+      List<FleetSample> samples,
+      @Nullable Interval fault) {}
 
   /** Combines the recordings of different shards of one run. */
   UpgradeRecording merge(UpgradeRecording other) {

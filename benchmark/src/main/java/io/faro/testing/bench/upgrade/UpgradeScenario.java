@@ -87,6 +87,13 @@ public final class UpgradeScenario extends Scenario {
       description = "More time between each job's last commit and its first read, such as 120s.")
   private Duration readDelay = Duration.ZERO;
 
+  @Option(
+      names = "--fault",
+      converter = UpgradeFault.Converter.class,
+      description =
+          "A fault during a wave: ${COMPLETION-CANDIDATES}. leader starts at least 3 coordinators.")
+  private @Nullable UpgradeFault fault;
+
   @Option(names = "--warm-up", description = "The load before the first measured period.")
   private Duration warmUp = Duration.ofSeconds(20);
 
@@ -139,8 +146,15 @@ public final class UpgradeScenario extends Scenario {
     if (shardCount > 1 && (startEpochSecond == null || clusterOptions.isLocal())) {
       throw newUsageException("--shard-count needs --start-time and --coordinators");
     }
+    if (fault == UpgradeFault.LEADER) {
+      clusterOptions.raiseCoordinatorCount(3);
+    }
     UpgradeRecording recording;
     try (ShuffleService service = serviceOptions.openService(clusterOptions)) {
+      if (fault != null && !(service instanceof BenchCluster cluster && cluster.isLocal())) {
+        throw newUsageException(
+            "--fault controls processes; omit --coordinators and --other-service");
+      }
       if (!(service instanceof BenchCluster) && !trigger.hasCommand()) {
         throw newUsageException("--other-service needs --upgrade-command");
       }
@@ -186,7 +200,7 @@ public final class UpgradeScenario extends Scenario {
     Interval undisturbed =
         new Interval(measuredMillis, measuredMillis + 2 * period.toMillis() + readDelay.toMillis());
     SortedMap<Long, Integer> openMapAttempts = new ConcurrentSkipListMap<>();
-    ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(4);
+    ScheduledExecutorService scheduler = Executors.newScheduledThreadPool(5);
     try {
       long startDelayMillis = startMillis - System.currentTimeMillis();
       scheduler.scheduleWithFixedDelay(observer::pollCluster, startDelayMillis, 1000, MILLISECONDS);
@@ -216,6 +230,15 @@ public final class UpgradeScenario extends Scenario {
               },
               upgradeDelayMillis,
               MILLISECONDS);
+      Future<@Nullable Interval> faultInterval =
+          scheduler.schedule(
+              () ->
+                  fault == null
+                      ? null
+                      : fault.injectDuringWave(
+                          (BenchCluster) service, seed, trigger.getMaxWaveCount(), upgrade::isDone),
+              upgradeDelayMillis,
+              MILLISECONDS);
       LOG.info(
           "The load starts in {} s, the upgrade in {} s",
           startDelayMillis / 1000,
@@ -227,7 +250,10 @@ public final class UpgradeScenario extends Scenario {
               mix,
               readDelay,
               startMillis,
-              () -> duration == null ? upgrade.isDone() : System.currentTimeMillis() >= endMillis);
+              () ->
+                  duration == null
+                      ? upgrade.isDone() && faultInterval.isDone()
+                      : System.currentTimeMillis() >= endMillis);
       long loadEndMillis = jobs.get(jobs.size() - 1).arrivalEpochMillis();
       Fleet fleet = null;
       if (shardIndex == 0) {
@@ -242,12 +268,20 @@ public final class UpgradeScenario extends Scenario {
                 shardCount > 1 ? loadEndMillis + readDelay.plus(period).toMillis() : 0);
         MILLISECONDS.sleep(sampleEndMillis - System.currentTimeMillis());
         fleet =
-            observer.toFleet(result.interval(), result.failure(), clusterOptions.getRestartDelay());
+            observer.toFleet(
+                result.interval(),
+                result.failure(),
+                clusterOptions.getRestartDelay(),
+                faultInterval.get());
       }
       return new UpgradeRecording(
           shardCount,
           List.of(shardIndex),
-          new Workload(readDelay.toMillis() / 1000.0, megabytesPerSecondPerServer),
+          new Workload(
+              readDelay.toMillis() / 1000.0,
+              megabytesPerSecondPerServer,
+              engineOptions.getCopyCount(),
+              fault),
           undisturbed,
           fleet,
           jobs,

@@ -38,6 +38,10 @@ final class UpgradeTrigger {
   @Option(names = "--upgrade-timeout", description = "The longest time that the upgrade may take.")
   private Duration timeout = Duration.ofHours(1);
 
+  int getMaxWaveCount() {
+    return maxWaveCount;
+  }
+
   boolean hasCommand() {
     return command != null;
   }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.faro.testing.bench.FaroBench;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
+import io.faro.testing.harness.FleetSample;
 import io.faro.testing.load.JobOutcome;
 import io.faro.testing.load.JobRecord;
 import io.faro.testing.load.TransferStatistics;
@@ -20,6 +21,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MergeCommandTest {
   private static final Interval UNDISTURBED = new Interval(20_000, 140_000);
@@ -27,6 +30,9 @@ class MergeCommandTest {
 
   @TempDir private Path directory;
   private final StringWriter output = new StringWriter();
+  private List<FleetSample> samples = List.of();
+  private UpgradeFault fault;
+  private Interval faultInterval;
 
   @Test
   void comparesEachJobWithItsLastUndisturbedRun() throws IOException {
@@ -49,7 +55,7 @@ class MergeCommandTest {
     assertThat(report.get("max_open_map_attempts").asInt()).isEqualTo(20);
     assertThat(report.get("missed_targets"))
         .map(JsonNode::asText)
-        .containsExactly("added_delay_p99_s <= 0.5");
+        .containsExactly("added_delay_p99_s <= 0.03");
     assertThat(directory.resolve("plot.svg")).content().contains("</svg>");
   }
 
@@ -82,6 +88,44 @@ class MergeCommandTest {
     assertThat(report.get("added_delay_p99_s_by_bytes").asDouble()).isEqualTo(7);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1.0, 1.0, false", "0.9, 1.5, true", "1.0, 0.5, true"})
+  void runIsVoidIfItsLoadFallsBehind(double undisturbedRatio, double upgradeRatio, boolean isVoid)
+      throws IOException {
+    long undisturbedBytes = (long) (120 * 2 * 1.45e6 * undisturbedRatio);
+    samples =
+        List.of(
+            createSample(20, 0),
+            createSample(140, undisturbedBytes),
+            createSample(170, undisturbedBytes + (long) (30 * 2 * 1.45e6 * upgradeRatio)));
+
+    runMerge(writeShard(0, createRun(1, 60, 5)), writeShard(1));
+
+    assertThat(Json.MAPPER.readTree(output.toString()).has("void")).isEqualTo(isVoid);
+  }
+
+  @Test
+  void percentilesOfAFaultCoverItsJobsAndTheMaximumAllJobs() throws IOException {
+    fault = UpgradeFault.CRASH;
+    faultInterval = new Interval(160_000, 162_000);
+    Path first = writeShard(0, createRun(1, 100, 5), createRun(1, 158, 5.5));
+
+    runMerge(first, writeShard(1, createRun(2, 90, 5), createRun(2, 141, 9)));
+
+    JsonNode report = Json.MAPPER.readTree(output.toString());
+    assertThat(report.get("added_delay_p99_s").asDouble()).isEqualTo(0.5);
+    assertThat(report.get("added_delay_max_s").asDouble()).isEqualTo(4);
+  }
+
+  @Test
+  void runIsVoidWithoutItsFault() throws IOException {
+    fault = UpgradeFault.LEADER;
+
+    runMerge(writeShard(0, createRun(1, 60, 5)), writeShard(1));
+
+    assertThat(output.toString()).contains("\"void\":\"the upgrade ended before its fault");
+  }
+
   @Test
   void failedJobBreaksPromise() throws IOException {
     Path second = writeShard(1, new JobRecord(2, 1000, 150_000, 1, null, "lost"));
@@ -96,20 +140,27 @@ class MergeCommandTest {
     assertThat(output.toString()).contains("only 1 of 2 shards");
   }
 
+  private static FleetSample createSample(long second, long pushedBytes) {
+    return new FleetSample(second * 1000, pushedBytes, 0, 0, 0, 0, 0, 0, 1, 1, 1);
+  }
+
   private static JobRecord createRun(long seed, long arrivalSecond, double seconds) {
     JobOutcome outcome = new JobOutcome(0, 0, 1000, new TransferStatistics(0.1, 0, 3, 1, 0));
     return new JobRecord(seed, 1000, arrivalSecond * 1000, seconds, outcome, null);
   }
 
   private Path writeShard(int index, JobRecord... jobs) throws IOException {
-    Fleet fleet = index == 0 ? new Fleet(UPGRADE, null, 0, 1, List.of(UPGRADE), List.of()) : null;
+    Fleet fleet =
+        index == 0
+            ? new Fleet(UPGRADE, null, 0, 1, List.of(UPGRADE), samples, faultInterval)
+            : null;
     Path file = directory.resolve("shard-" + index + ".json");
     Json.MAPPER.writeValue(
         file.toFile(),
         new UpgradeRecording(
             2,
             List.of(index),
-            new UpgradeRecording.Workload(0, 1.45),
+            new UpgradeRecording.Workload(0, 1.45, 2, fault),
             UNDISTURBED,
             fleet,
             List.of(jobs),
