@@ -24,9 +24,13 @@ import java.util.TreeSet;
  */
 final class SuccessorOrders {
   /**
-   * A successor takes longer to start than a wave lasts, so one wave of notice would leave gaps.
+   * A successor on a busy host takes several waves to start. Each host runs at most one, so an early
+   * order costs no further memory.
    */
-  private static final int PREPARED_WAVE_COUNT = 3;
+  private static final int MAX_PREPARED_WAVES = 8;
+
+  /** The first wave waits for its successors, which may share a machine with those of the others. */
+  private static final int INITIAL_PREPARED_WAVES = 3;
 
   private final ClusterState state;
   private final Membership membership;
@@ -40,11 +44,11 @@ final class SuccessorOrders {
   }
 
   /** Takes the waves that may still start, and returns the servers whose order has changed. */
-  Set<Integer> update(List<List<UpgradeStep.Builder>> waves) {
+  Set<Integer> update(List<List<UpgradeStep.Builder>> waves, int startedWaveCount) {
     Map<Integer, LockedServer> previous = plannedRestartsById;
     Map<Integer, LockedServer> current = new TreeMap<>();
     waves.stream()
-        .limit(PREPARED_WAVE_COUNT)
+        .limit(Math.min(MAX_PREPARED_WAVES, INITIAL_PREPARED_WAVES + startedWaveCount))
         .flatMap(List::stream)
         .forEach(step -> current.put(step.getServerId(), planner.planRestart(step)));
     plannedRestartsById = current;

@@ -91,7 +91,8 @@ public final class UpgradeController {
     this.forecast =
         new UpgradeForecast(clock, state, membership, locks, applications, group, planner);
     // A response without an order would end the successors that the last leader has ordered.
-    successors.update(listAllowedWaves(new UpgradeEditor(state.getUpgrade())));
+    UpgradeEditor editor = new UpgradeEditor(state.getUpgrade());
+    successors.update(listAllowedWaves(editor), editor.getStatus().getWavesCount());
   }
 
   /** Takes every step that the current state allows. */
@@ -328,7 +329,7 @@ public final class UpgradeController {
 
   private void updateUpcomingServers(UpgradeEditor editor) {
     List<List<UpgradeStep.Builder>> waves = listAllowedWaves(editor);
-    Set<Integer> changedIds = successors.update(waves);
+    Set<Integer> changedIds = successors.update(waves, editor.getStatus().getWavesCount());
     UpcomingServers updated =
         UpcomingServers.select(
             waves, editor.estimateWaveMillis(clock.getEpochMillis()), state.getServers().size());

@@ -33,6 +33,17 @@ class SuccessorOrdersTest {
   }
 
   @Test
+  void slowStartsOfLaterWavesDelayNoWave() {
+    cluster = createCluster(20);
+    cluster.servers.subList(10, 20).forEach(server -> server.successorDelay = Duration.ofSeconds(7));
+    startUpgrade("", 0);
+
+    UpgradeStatus status = cluster.waitWhileUpgradeRuns();
+
+    assertThat(status.getEndEpochMillis() - status.getStartEpochMillis()).isLessThan(25_000);
+  }
+
+  @Test
   void versionThatCannotStartPausesBeforeItsServerDrains() {
     FakeServer server = cluster.servers.get(0);
     server.unstartableVersions = Set.of("2");
