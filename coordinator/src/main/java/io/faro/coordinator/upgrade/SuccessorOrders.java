@@ -24,12 +24,14 @@ import java.util.TreeSet;
  */
 final class SuccessorOrders {
   /**
-   * A successor on a busy host takes several waves to start. Each host runs at most one, so an early
-   * order costs no further memory.
+   * A successor on a busy host takes several waves to start. Each host runs at most one, so an
+   * early order costs no further memory.
    */
   private static final int MAX_PREPARED_WAVES = 8;
 
-  /** The first wave waits for its successors, which may share a machine with those of the others. */
+  /**
+   * The first wave waits for its successors, which may share a machine with those of the others.
+   */
   private static final int INITIAL_PREPARED_WAVES = 3;
 
   private final ClusterState state;

@@ -35,7 +35,10 @@ class SuccessorOrdersTest {
   @Test
   void slowStartsOfLaterWavesDelayNoWave() {
     cluster = createCluster(20);
-    cluster.servers.subList(10, 20).forEach(server -> server.successorDelay = Duration.ofSeconds(7));
+    cluster
+        .servers
+        .subList(10, 20)
+        .forEach(server -> server.successorDelay = Duration.ofSeconds(7));
     startUpgrade("", 0);
 
     UpgradeStatus status = cluster.waitWhileUpgradeRuns();

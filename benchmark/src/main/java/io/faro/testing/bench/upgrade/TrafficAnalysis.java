@@ -37,7 +37,8 @@ final class TrafficAnalysis {
             .orElseThrow();
     report.put("offered_load_ratio", ratio).expectAtLeast(MIN_OFFERED_LOAD_RATIO);
     if (ratio < MIN_OFFERED_LOAD_RATIO) {
-      UpgradeAnalysis.markVoid(report, "it offered %d%% of its stated load".formatted((int) (100 * ratio)));
+      UpgradeAnalysis.markVoid(
+          report, "it offered %d%% of its stated load".formatted((int) (100 * ratio)));
     }
   }
 

@@ -1,7 +1,5 @@
 package io.faro.testing.bench.upgrade;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Fleet;
 import io.faro.testing.bench.upgrade.UpgradeRecording.Interval;
 import io.faro.testing.harness.FleetSample;
@@ -16,6 +14,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.math3.stat.regression.SimpleRegression;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes the fields of the upgrade scenario from a recording. */
 final class UpgradeAnalysis {
