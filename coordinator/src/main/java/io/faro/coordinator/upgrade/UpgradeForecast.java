@@ -113,7 +113,7 @@ final class UpgradeForecast {
     }
     int spacingFactor =
         applications.hasDiskDurability() ? UpgradeController.WAVE_SPACING_FACTOR : 0;
-    long spacingCount = waves.size() - (includesFirstWave ? 1 : 0);
+    long spacingCount = (long) waves.size() - (includesFirstWave ? 1 : 0);
     return (waves.size() + spacingFactor * spacingCount) * estimateWaveMillis(history)
         + (includesFirstWave ? estimateFlushMillis(waves.get(0)) : 0);
   }
