@@ -1,5 +1,7 @@
 # An old or duplicate process took a name from the server with the data
 
+This describes 0.2.1. [server-ids.md](server-ids.md) has the design that replaced it, and closed what is open here.
+
 **Found by** independent testers (models), with `history/replaced-process-returns`, `review/replaced-host-boots` and `coordinator/duplicate-name-wins-at-failover`.
 The rightful server was locked out or told to exit, and its `disk` blocks were reported as lost.
 

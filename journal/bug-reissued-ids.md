@@ -1,5 +1,7 @@
 # Ids were issued again after the log was rolled back
 
+This describes 0.2.1. [server-ids.md](server-ids.md) has the design that replaced it, and closed what is open here.
+
 **Found by** an independent tester (a model), with `coordinator/corrupt-entry-length`, `old-disk-of-single-coordinator`, `old-disk-after-refusing-partition` and
 `second-recovery-reissues-server-id`. Two applications had one id, so one read and deleted the other's data. A server lost its id to a later one.
 

@@ -49,6 +49,22 @@ A `recover` from a backup that precedes such a replacement has the old fault. Se
 **Cost.** An erased server's groups lose a primary, so repair copies to the next candidate and not back to the same host. Peers get the whole map instead of a delta.
 The list of removed ids now grows with each erasure, so it is cut at 2,000.
 
+## Loss errors on `disk` shuffles after replacements
+
+An earlier mixed-version run had four `DataLossException`s that were never isolated. The journal has no record of that run, so those four cannot be attributed. The attempt to reproduce them used
+four servers on real processes, with one client of 0.2.1 and one of 0.3.0. Hosts were replaced in each phase: half upgraded under a leader of 0.2.1, upgraded, rolled back, and finalized.
+Before each replacement, every server listed its blocks, which decided for each read whether it had to return data or the loss error.
+
+| Replaced host | Runs of 10 replacements | Result |
+|---|---|---|
+| Still runs, cut off from the coordinators or from all nodes, under a load of `disk` shuffles | 2 | No error in 4,720 reads |
+| Erased, or switched off and booted later | 2 | Loss errors within 1.5 s, for blocks that only that host had. Those of a booted host were readable again. |
+
+**A wrong guess** made the first of the latter runs report three false losses. Its check took a shuffle with blocks on two servers for one with two copies, but these were `disk` shuffles whose two maps
+had gone to different servers. With a check of each block, the second run had 46 loss errors in 240 reads, and each was true. A checker that takes the first candidate for the only holder makes the same mistake.
+A new cluster of 0.3.0 gave the same result for both clients, in 96 reads.
+The other source of a loss error for blocks that still exist is the documented one: a replaced host that is off, or that the reader cannot reach.
+
 ## Replaced tests
 
 | Test | Replacement | Reason |
