@@ -1,6 +1,7 @@
 package io.faro.client;
 
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ServerPool;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.driver.LeasedApplication;
 import io.faro.client.internal.write.Pusher;
@@ -17,8 +18,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One application's connections and queues in a client. It closes when the application ends, or
- * after it has had no user for a while. Thread-safe.
+ * One application's queues in a client. It closes when the application ends, or after it has had no
+ * user for a while. Thread-safe.
  */
 final class ApplicationSession {
   /** Also the interval of wait reports, so the waits of a last, shorter period go unreported. */
@@ -38,9 +39,12 @@ final class ApplicationSession {
 
   /** Creates a session that calls {@code onIdle} on the loop while it is idle. */
   ApplicationSession(
-      ClientContext context, Credential credential, Consumer<ApplicationSession> onIdle) {
+      ClientContext context,
+      ServerPool pool,
+      Credential credential,
+      Consumer<ApplicationSession> onIdle) {
     this.context = context;
-    this.servers = new ServerTable(context, credential);
+    this.servers = new ServerTable(pool, credential);
     this.pusher = new Pusher(servers);
     this.onIdle = onIdle;
     this.lastUseNanos = context.getNanos();
@@ -123,7 +127,7 @@ final class ApplicationSession {
     disconnect(reason);
   }
 
-  /** Aborts the users and closes the connections. It must run on the loop. */
+  /** Aborts the users and releases the connections. It must run on the loop. */
   void disconnect(FaroException reason) {
     List<Consumer<FaroException>> actions;
     synchronized (this) {
@@ -149,7 +153,7 @@ final class ApplicationSession {
   }
 
   private void runMaintenance() {
-    servers.runMaintenance();
+    servers.reportWaits();
     if (isIdle()) {
       onIdle.accept(this);
     }

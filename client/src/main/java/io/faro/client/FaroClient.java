@@ -2,6 +2,7 @@ package io.faro.client;
 
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.GuardedEventLoop;
+import io.faro.client.internal.connection.ServerPool;
 import io.faro.client.internal.driver.ApplicationRegistrar;
 import io.faro.client.internal.driver.LeasedApplication;
 import io.faro.client.internal.read.MissingAttemptSearch;
@@ -10,6 +11,7 @@ import io.faro.client.internal.read.ReadResources;
 import io.faro.client.internal.write.AttemptWriter;
 import io.faro.client.internal.write.WriteMemory;
 import io.faro.core.Address;
+import io.faro.core.FeatureLevel;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.config.Configuration;
 import io.faro.core.placement.ClusterMap;
@@ -21,8 +23,10 @@ import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.net.TlsOptions;
+import io.faro.transport.rpc.ConnectionPool;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +36,9 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The client of one process, shared by its tasks and applications. The tasks of an application
- * share one connection to each server, the knowledge of its availability, and pushes. Thread-safe.
+ * The client of one process, shared by its tasks and applications. They share one connection to
+ * each server and the knowledge of its availability. The tasks of an application also share pushes.
+ * Thread-safe.
  */
 public final class FaroClient implements AutoCloseable {
   private static final int MAX_DEFAULT_IO_THREADS = 8;
@@ -44,6 +49,12 @@ public final class FaroClient implements AutoCloseable {
 
   /** Application ids may repeat across clusters; credentials that are bound to them do not. */
   private final Map<Credential, ApplicationSession> sessionsByCredential = new LinkedHashMap<>();
+
+  /** The pools that the applications of a cluster share. An entry may have closed. */
+  private final Map<String, ServerPool> poolsByClusterId = new HashMap<>();
+
+  /** The same for the coordinators. Confined to the loop. */
+  private final Map<String, ConnectionPool> leasePoolsByClusterId = new HashMap<>();
 
   /** Sessions that a failed task has ended, and whose application this client still drives. */
   private final List<ApplicationSession> disconnectedSessions = new ArrayList<>();
@@ -84,7 +95,7 @@ public final class FaroClient implements AutoCloseable {
       boolean ownsThreads) {
     EventLoop guardedLoop = new GuardedEventLoop(loop, this::onTaskFailure);
     this.context = ClientContext.create(platform, network, guardedLoop, settings, listener);
-    this.readResources = new ReadResources(settings);
+    this.readResources = new ReadResources(context);
     this.writeMemory = writeMemory;
     this.ownsThreads = ownsThreads;
   }
@@ -124,7 +135,12 @@ public final class FaroClient implements AutoCloseable {
       List<Address> coordinators, Supplier<Credential> credential, ApplicationInfo info) {
     checkOpen();
     return new ApplicationRegistrar(
-            context, List.copyOf(coordinators), credential, info, this::startApplication)
+            context,
+            List.copyOf(coordinators),
+            credential,
+            info,
+            leasePoolsByClusterId,
+            this::startApplication)
         .register();
   }
 
@@ -225,7 +241,7 @@ public final class FaroClient implements AutoCloseable {
   }
 
   private Application startApplication(ApplicationRegistrar.Registration registration) {
-    ApplicationSession session = getSession(registration.credential());
+    ApplicationSession session = getSession(registration.credential(), registration::featureLevel);
     LeasedApplication.Owner owner =
         new LeasedApplication.Owner() {
           @Override
@@ -254,6 +270,7 @@ public final class FaroClient implements AutoCloseable {
     synchronized (this) {
       sessions = List.copyOf(sessionsByCredential.values());
       sessionsByCredential.clear();
+      poolsByClusterId.clear();
       sessions.stream()
           .filter(ApplicationSession::hasApplication)
           .forEach(disconnectedSessions::add);
@@ -276,16 +293,36 @@ public final class FaroClient implements AutoCloseable {
   }
 
   private ApplicationSession getSession(ShuffleHandle handle) {
-    return getSession(handle.decodeCredential());
+    return getSession(handle.decodeCredential(), () -> handle.decodeClusterMap().getFeatureLevel());
   }
 
-  private synchronized ApplicationSession getSession(Credential credential) {
+  private synchronized ApplicationSession getSession(
+      Credential credential, Supplier<FeatureLevel> featureLevel) {
     checkOpen();
     ApplicationSession session =
         sessionsByCredential.computeIfAbsent(
-            credential, key -> new ApplicationSession(context, key, this::closeIfIdle));
+            credential,
+            key ->
+                new ApplicationSession(
+                    context,
+                    acquirePool(key.getClusterId(), featureLevel),
+                    key,
+                    this::closeIfIdle));
     session.recordUse();
     return session;
+  }
+
+  /** A server of 0.2.1 needs a connection for each application, and may return until finalize. */
+  private ServerPool acquirePool(String clusterId, Supplier<FeatureLevel> featureLevel) {
+    ServerPool pool = poolsByClusterId.get(clusterId);
+    if (pool == null || !pool.tryRetain()) {
+      boolean shared = !clusterId.isEmpty() && featureLevel.get().isAtLeast(FeatureLevel.V0_3_0);
+      pool = new ServerPool(context);
+      if (shared) {
+        poolsByClusterId.put(clusterId, pool);
+      }
+    }
+    return pool;
   }
 
   private synchronized void removeSession(ApplicationSession session) {

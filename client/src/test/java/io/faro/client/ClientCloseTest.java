@@ -3,6 +3,7 @@ package io.faro.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.ServerPool;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.config.Configuration;
@@ -41,16 +42,15 @@ class ClientCloseTest extends ClientTestBase {
 
   @Test
   void abortsALateUserWithoutTheEventLoop() {
+    ClientContext context =
+        ClientContext.create(
+            clientProcess,
+            clientHost,
+            clientProcess.newEventLoop("session"),
+            getSettings(),
+            new ClientListener() {});
     ApplicationSession session =
-        new ApplicationSession(
-            ClientContext.create(
-                clientProcess,
-                clientHost,
-                clientProcess.newEventLoop("session"),
-                getSettings(),
-                new ClientListener() {}),
-            credential,
-            idleSession -> {});
+        new ApplicationSession(context, new ServerPool(context), credential, idleSession -> {});
     FaroException reason = new FaroException("closed");
     session.close(reason);
     List<FaroException> reasons = new ArrayList<>();

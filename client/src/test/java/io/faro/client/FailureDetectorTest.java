@@ -6,6 +6,7 @@ import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerLink.State;
+import io.faro.client.internal.connection.ServerPool;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.ServerWatch;
 import io.faro.transport.auth.Principal;
@@ -34,7 +35,8 @@ class FailureDetectorTest extends ClientTestBase {
             getSettings(),
             new ClientListener() {});
     ServerTable table =
-        new ServerTable(context, keyRing.issue(Principal.ofApplication(APPLICATION_ID)));
+        new ServerTable(
+            new ServerPool(context), keyRing.issue(Principal.ofApplication(APPLICATION_ID)));
     table.updateClusterMap(handle);
     candidates = table.getCandidates(handle.getPlacement(0));
     link = candidates.getLink(0);
@@ -71,11 +73,11 @@ class FailureDetectorTest extends ClientTestBase {
   void stopsPingingWhenTheWatchIsClosed() {
     watch.close();
     scheduler.runFor(SECOND);
-    long responseNanos = link.getLastResponseNanos();
+    long responseNanos = link.getActivity().getLastAliveNanos();
 
     scheduler.runFor(Duration.ofSeconds(10));
 
-    assertThat(link.getLastResponseNanos()).isEqualTo(responseNanos);
+    assertThat(link.getActivity().getLastAliveNanos()).isEqualTo(responseNanos);
   }
 
   @Test
@@ -113,7 +115,7 @@ class FailureDetectorTest extends ClientTestBase {
 
   private void recordLatePushesAtAllServers() {
     for (int index = 0; index < candidates.size(); index++) {
-      context.lateServers().recordLatePush(candidates.getLink(index), context.getNanos());
+      context.detector().recordLatePush(candidates.getLink(index));
     }
   }
 

@@ -54,6 +54,9 @@ import java.util.stream.IntStream;
 
 /** A server for client tests that keeps blocks in a list, and whose answers a test controls. */
 final class ScriptedServer {
+  static final Function<PushRequest, PushResponse> ACCEPT_PUSH =
+      request -> PushResponse.getDefaultInstance();
+
   private static final int BLOCKS_PER_PAGE = 50;
 
   final int serverId;
@@ -63,7 +66,7 @@ final class ScriptedServer {
   final List<WaitTimes> reportedWaits = new ArrayList<>();
   final List<Runnable> heldAnswers = new ArrayList<>();
 
-  Function<PushRequest, PushResponse> pushHandler = request -> PushResponse.getDefaultInstance();
+  Function<PushRequest, PushResponse> pushHandler = ACCEPT_PUSH;
   Predicate<ByteBuffer> isOmittedFromFetch = block -> false;
   UnaryOperator<LocateResponse> locateRewriter = response -> response;
   boolean holdsAcknowledgements;
@@ -85,6 +88,7 @@ final class ScriptedServer {
 
   long queuedDiskBytes;
   int probeCount;
+  int subscriptionCount;
   int locateCount;
   int diskReadCount;
   long servedBytes;
@@ -108,6 +112,10 @@ final class ScriptedServer {
 
   Address getAddress() {
     return new Address(host, 1);
+  }
+
+  int getConnectionCount() {
+    return rpcServer.getSessionCount();
   }
 
   /** Starts a new incarnation, which has the blocks of the previous one. */
@@ -146,6 +154,13 @@ final class ScriptedServer {
                   call.respond(newPhaseNotice());
                 })
             .handle(
+                Methods.SUBSCRIBE_TO_SILENT_SERVERS,
+                call -> {
+                  subscriptionCount++;
+                  call.getSession().subscribe();
+                  call.respond(newPhaseNotice());
+                })
+            .handle(
                 Methods.GET_CLUSTER_MAP,
                 call ->
                     call.respond(
@@ -171,7 +186,7 @@ final class ScriptedServer {
   }
 
   void reportSilentServers(Integer... serverIds) {
-    rpcServer.broadcast(
+    rpcServer.notifySubscribers(
         Methods.PHASE_CHANGED,
         newPhaseNotice().toBuilder().addAllSilentServerIds(List.of(serverIds)).build());
   }

@@ -21,6 +21,7 @@ import io.faro.transport.proto.ClusterMapResponse;
 import io.faro.transport.proto.DiskRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.VerifyRequest;
 import io.faro.transport.proto.WaitReport;
 import io.faro.transport.rpc.Call;
@@ -101,6 +102,7 @@ final class RequestHandlers {
             .handle(Methods.REPORT_CORRUPTION, reads::checkReportedBlocks)
             .handle(Methods.REPORT_WAITS, this::recordWaits)
             .handle(Methods.GET_PHASE, call -> call.respond(phase.toNotice()))
+            .handle(Methods.SUBSCRIBE_TO_SILENT_SERVERS, this::subscribeToSilentServers)
             .handle(Methods.GET_CLUSTER_MAP, this::getClusterMap)
             .handle(Methods.SET_STANDBY, cacheHandoff::setStandbyGroups)
             .handle(Methods.VERIFY, this::verifyDisks)
@@ -149,6 +151,11 @@ final class RequestHandlers {
       response.setMemberList(current.memberList);
     }
     call.respond(response.build());
+  }
+
+  private void subscribeToSilentServers(Call<Empty, PhaseNotice> call) {
+    call.getSession().subscribe();
+    call.respond(phase.toNotice());
   }
 
   private void recordWaits(Call<WaitReport, Empty> call) {

@@ -187,10 +187,10 @@ final class ServerComponents {
     repair.setExcluded(membership == MembershipCheck.State.EXCLUDED);
   }
 
-  /** Passes the coordinator's list of silent servers to every connection if it has changed. */
+  /** Passes the coordinator's list of silent servers to its subscribers if it has changed. */
   void setSilentServerIds(List<Integer> serverIds) {
     if (handlers.phase.setSilentServerIds(serverIds)) {
-      rpcServer.broadcast(Methods.PHASE_CHANGED, handlers.phase.toNotice());
+      rpcServer.notifySubscribers(Methods.PHASE_CHANGED, handlers.phase.toNotice());
     }
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import io.faro.core.Address;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
+import io.faro.transport.auth.Credential;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.ConnectionPool;
 import io.faro.transport.rpc.Method;
@@ -15,8 +16,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the leading coordinator. A call is retried, and so may be applied more than once, until its
@@ -28,7 +31,10 @@ public final class CoordinatorClient implements AutoCloseable {
 
   private final Platform platform;
   private final EventLoop loop;
+  private final RpcClient client;
   private final ConnectionPool pool;
+  private final @Nullable Credential caller;
+  private final AtomicBoolean closed = new AtomicBoolean();
   private final List<Address> configuredAddresses;
   private final AtomicLong requestCount = new AtomicLong();
   private volatile Address leaderAddress;
@@ -43,12 +49,29 @@ public final class CoordinatorClient implements AutoCloseable {
 
   public CoordinatorClient(
       RpcClient client, EventLoop loop, List<Address> addresses, Notification.Listener listener) {
+    this(client, loop, addresses, new ConnectionPool(client, loop, listener), null);
+  }
+
+  /**
+   * Takes over one reference of {@code pool}.
+   *
+   * @param caller the credential of each call, if other applications use the pool too
+   */
+  public CoordinatorClient(
+      RpcClient client,
+      EventLoop loop,
+      List<Address> addresses,
+      ConnectionPool pool,
+      @Nullable Credential caller) {
     if (addresses.isEmpty()) {
+      pool.close();
       throw new IllegalArgumentException("no coordinator address is configured");
     }
     this.platform = client.platform();
     this.loop = loop;
-    this.pool = new ConnectionPool(client, loop, listener);
+    this.client = client;
+    this.pool = pool;
+    this.caller = caller;
     this.configuredAddresses = List.copyOf(addresses);
     this.addresses = configuredAddresses;
     this.leaderAddress = addresses.get(0);
@@ -110,7 +133,9 @@ public final class CoordinatorClient implements AutoCloseable {
 
   @Override
   public void close() {
-    pool.close();
+    if (!closed.getAndSet(true)) {
+      pool.close();
+    }
   }
 
   /**
@@ -175,10 +200,19 @@ public final class CoordinatorClient implements AutoCloseable {
     }
 
     void send() {
+      if (closed.get()) {
+        result.completeExceptionally(
+            new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the client is closed"));
+        return;
+      }
       Address address = leaderAddress;
       requestCount.incrementAndGet();
-      pool.getConnection(address)
-          .thenCompose(connection -> connection.call(method, request, getRemainingTime()))
+      pool.getConnection(address, client)
+          .thenCompose(
+              connection ->
+                  caller == null
+                      ? connection.call(method, request, getRemainingTime())
+                      : connection.call(caller, method, request, getRemainingTime()))
           .whenCompleteAsync(
               (response, failure) -> {
                 if (failure == null) {

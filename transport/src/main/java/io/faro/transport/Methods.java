@@ -74,6 +74,8 @@ public final class Methods {
       Method.of(6, "report_waits", WaitReport::parser, Empty::parser, APPLICATION);
   public static final Method<Empty, PhaseNotice> GET_PHASE =
       Method.of(7, "get_phase", Empty::parser, PhaseNotice::parser, APPLICATION, CLUSTER, ADMIN);
+  public static final Method<Empty, PhaseNotice> SUBSCRIBE_TO_SILENT_SERVERS =
+      Method.of(13, "subscribe_to_silent_servers", Empty::parser, PhaseNotice::parser, APPLICATION);
   public static final Method<VerifyRequest, Empty> VERIFY =
       Method.of(8, "verify", VerifyRequest::parser, Empty::parser, CLUSTER);
   public static final Method<Empty, ServerLoad> GET_LOAD =

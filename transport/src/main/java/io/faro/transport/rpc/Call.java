@@ -59,7 +59,7 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
 
   /** Answers with the error that {@link RpcException#from} gives for {@code failure}. */
   public void fail(Throwable failure) {
-    sendResponse(Frame.ERROR, session.toError(failure), Unpooled.EMPTY_BUFFER);
+    sendResponse(Frame.ERROR, session.connection.toError(failure), Unpooled.EMPTY_BUFFER);
   }
 
   /** Answers with the outcome of {@code result}. */
@@ -83,7 +83,8 @@ public final class Call<Q extends MessageLite, R extends MessageLite> {
       payload.release();
       return CompletableFuture.completedFuture(null);
     }
-    return session.sendResponse(
+    return session.connection.sendResponse(
+        session,
         new Frame(kind, 0, requestId, message.toByteArray(), payload.readableBytes()),
         payload,
         requestBytes);

@@ -17,7 +17,7 @@ public final class ConnectionPool implements AutoCloseable {
   private final Notification.Listener listener;
   private final Map<Address, CompletableFuture<RpcConnection>> connections = new LinkedHashMap<>();
   private final EventLoop.Timer idleTimer;
-  private boolean closed;
+  private int referenceCount = 1;
 
   /** Creates a pool whose idle timer runs on {@code loop}. */
   public ConnectionPool(RpcClient client, EventLoop loop, Notification.Listener listener) {
@@ -27,25 +27,41 @@ public final class ConnectionPool implements AutoCloseable {
   }
 
   /** Returns the open or opening connection to {@code address}, or starts one. */
-  public synchronized CompletableFuture<RpcConnection> getConnection(Address address) {
-    if (closed) {
+  public CompletableFuture<RpcConnection> getConnection(Address address) {
+    return getConnection(address, client);
+  }
+
+  /**
+   * Returns the open or opening connection to {@code address}, or starts one with {@code opener}.
+   */
+  public synchronized CompletableFuture<RpcConnection> getConnection(
+      Address address, RpcClient opener) {
+    if (referenceCount == 0) {
       return CompletableFuture.failedFuture(
           new RpcException(ErrorCode.ERROR_CODE_FAILED_PRECONDITION, "the client is closed"));
     }
     CompletableFuture<RpcConnection> connection = connections.get(address);
     if (connection == null || hasEnded(connection)) {
-      connection = client.connect(address, listener);
+      connection = opener.connect(address, listener);
       connections.put(address, connection);
     }
     return connection;
   }
 
+  /** Makes the pool stay open until one more call of {@link #close}, unless it has closed. */
+  public synchronized boolean tryRetain() {
+    referenceCount += referenceCount > 0 ? 1 : 0;
+    return referenceCount > 0;
+  }
+
   @Override
   public void close() {
-    idleTimer.cancel();
     synchronized (this) {
-      closed = true;
+      if (referenceCount == 0 || --referenceCount > 0) {
+        return;
+      }
     }
+    idleTimer.cancel();
     listConnections().forEach(connection -> connection.thenAccept(RpcConnection::close));
   }
 

@@ -27,6 +27,7 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
   static final int NONCE_BYTES = 16;
   static final String HELLO_PURPOSE = "hello";
   static final String WELCOME_PURPOSE = "welcome";
+  static final String SELECTION_PURPOSE = "select";
 
   private static final Logger LOG = LoggerFactory.getLogger(FramedConnection.class);
 
@@ -91,12 +92,17 @@ final class FramedConnection implements StreamHandler, FrameDecoder.Listener {
 
   /** Sends {@code frame} and {@code payload}; the future completes once the payload is released. */
   CompletableFuture<Void> send(Frame frame, ByteBuf payload) {
+    return send(frame.encode(), payload);
+  }
+
+  /** Sends encoded frames in one write. {@code payload} belongs to the last. */
+  CompletableFuture<Void> send(ByteBuf frames, ByteBuf payload) {
     sentSinceTick = true;
     if (!closed && payload.isReadable()) {
-      return stream.write(frame.encode(), payload);
+      return stream.write(frames, payload);
     }
     payload.release();
-    return closed ? CompletableFuture.completedFuture(null) : stream.write(frame.encode());
+    return closed ? CompletableFuture.completedFuture(null) : stream.write(frames);
   }
 
   /** Starts failure detection, if it is not running. It stops when the connection is idle. */

@@ -27,4 +27,8 @@ public record Notification<M extends MessageLite>(int id, Supplier<Parser<M>> pa
 
     void onNotification(int notificationId, byte[] message) throws InvalidProtocolBufferException;
   }
+
+  Frame toFrame(M message) {
+    return Frame.of(Frame.NOTIFICATION, id, 0, message);
+  }
 }

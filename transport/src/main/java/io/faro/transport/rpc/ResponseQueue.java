@@ -4,14 +4,17 @@ import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RpcError;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
 /**
  * Passes one payload at a time to a connection. So on a saturated link, a response without a
- * payload waits behind one payload only, and a queued payload can still be cancelled. Confined to
- * the stream's loop.
+ * payload waits behind one payload only, and a queued payload can still be cancelled. The sessions
+ * take turns. Confined to the stream's loop.
  */
 final class ResponseQueue {
   private record Response(
@@ -21,7 +24,7 @@ final class ResponseQueue {
       CompletableFuture<Void> released) {}
 
   private final FramedConnection connection;
-  private final Queue<Response> responses = new ArrayDeque<>();
+  private final Map<Session, Queue<Response>> queuesBySession = new LinkedHashMap<>();
   private boolean sending;
 
   ResponseQueue(FramedConnection connection) {
@@ -29,12 +32,15 @@ final class ResponseQueue {
   }
 
   /** Takes ownership of {@code payload}. The future completes once the payload is released. */
-  CompletableFuture<Void> send(Frame frame, ByteBuf payload, BooleanSupplier isCancelled) {
+  CompletableFuture<Void> send(
+      Session session, Frame frame, ByteBuf payload, BooleanSupplier isCancelled) {
     if (!payload.isReadable()) {
       return connection.send(frame, payload);
     }
     CompletableFuture<Void> released = new CompletableFuture<>();
-    responses.add(new Response(frame, payload, isCancelled, released));
+    queuesBySession
+        .computeIfAbsent(session, key -> new ArrayDeque<>())
+        .add(new Response(frame, payload, isCancelled, released));
     if (!sending) {
       sendQueuedResponses();
     }
@@ -43,7 +49,13 @@ final class ResponseQueue {
 
   private void sendQueuedResponses() {
     sending = true;
-    for (Response response = responses.poll(); response != null; response = responses.poll()) {
+    while (!queuesBySession.isEmpty()) {
+      Session session = queuesBySession.keySet().iterator().next();
+      Queue<Response> queue = Objects.requireNonNull(queuesBySession.remove(session));
+      Response response = queue.remove();
+      if (!queue.isEmpty()) {
+        queuesBySession.put(session, queue);
+      }
       CompletableFuture<Void> sent = sendResponse(response);
       sent.thenAccept(response.released()::complete);
       if (!sent.isDone()) {

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Requests are sent in call order. Each future completes exactly once, on the I/O thread, and
  * fails only with an {@link RpcException}. When the connection ends, its close future completes
  * before its pending calls fail.
+ *
+ * <p>A call has the credential of the handshake, or names that of any other application of the same
+ * cluster. That takes no round trip, and needs a listener of {@link FeatureLevel#V0_3_0}.
  */
 public final class RpcConnection {
   /**
@@ -46,6 +50,8 @@ public final class RpcConnection {
   /** Long enough for the largest response on a saturated link. */
   private static final Duration FRAME_TIMEOUT = Duration.ofMinutes(10);
 
+  private static final int MAX_CACHED_SELECTIONS = 1024;
+
   private final Platform platform;
   private final ByteStream stream;
   private final Credential credential;
@@ -55,6 +61,12 @@ public final class RpcConnection {
   private final CompletableFuture<RpcException> closed = new CompletableFuture<>();
   private final FramedConnection connection;
   private final Map<Integer, PendingCall<?>> pendingCalls = new LinkedHashMap<>();
+  private final Map<Credential, Frame> selectionFrames = new HashMap<>();
+
+  /** The credential that the listener applies to the next request; null if that is unknown. */
+  private @Nullable Credential selectedCredential;
+
+  private byte[][] nonces = {};
   private int nextRequestId = 1;
   private byte @Nullable [] expectedProof;
   private volatile Welcome welcome = Welcome.getDefaultInstance();
@@ -71,6 +83,7 @@ public final class RpcConnection {
     this.platform = client.platform();
     this.stream = stream;
     this.credential = credential;
+    this.selectedCredential = credential;
     this.namedAddress = namedAddress;
     this.listener = listener;
     this.opened = opened;
@@ -110,7 +123,13 @@ public final class RpcConnection {
   /** Calls a method that has no payload in either direction. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
       Method<Q, R> method, Q request, Duration timeout) {
-    return call(method, request, Unpooled.EMPTY_BUFFER, timeout)
+    return call(credential, method, request, timeout);
+  }
+
+  /** Calls a method that has no payload in either direction, as {@code caller}. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<R> call(
+      Credential caller, Method<Q, R> method, Q request, Duration timeout) {
+    return call(caller, method, request, Unpooled.EMPTY_BUFFER, timeout)
         .thenApply(
             reply -> {
               reply.payload().release();
@@ -125,14 +144,24 @@ public final class RpcConnection {
    */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
       Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
+    return call(credential, method, request, payload, timeout);
+  }
+
+  /** Calls a method as {@code caller}, and takes ownership of {@code payload}. */
+  public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> call(
+      Credential caller, Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
     return startCall(
-        new PendingCall<>(method, timeout, false, platform.getNanoTime()), request, payload);
+        caller,
+        new PendingCall<>(method, timeout, false, platform.getNanoTime()),
+        request,
+        payload);
   }
 
   /** As {@link #call}, but each sign of progress restarts {@code stallTimeout}. */
   public <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> callQueued(
-      Method<Q, R> method, Q request, Duration stallTimeout) {
+      Credential caller, Method<Q, R> method, Q request, Duration stallTimeout) {
     return startCall(
+        caller,
         new PendingCall<>(method, stallTimeout, true, platform.getNanoTime()),
         request,
         Unpooled.EMPTY_BUFFER);
@@ -144,10 +173,10 @@ public final class RpcConnection {
   }
 
   private <R extends MessageLite> CompletableFuture<Reply<R>> startCall(
-      PendingCall<R> call, MessageLite request, ByteBuf payload) {
+      Credential caller, PendingCall<R> call, MessageLite request, ByteBuf payload) {
     byte[] header = request.toByteArray();
     if (isOpen()) {
-      connection.execute(() -> sendRequest(call, header, payload));
+      connection.execute(() -> sendRequest(caller, call, header, payload));
     } else {
       payload.release();
       call.result.completeExceptionally(closed.join());
@@ -172,7 +201,7 @@ public final class RpcConnection {
             });
   }
 
-  private void sendRequest(PendingCall<?> call, byte[] header, ByteBuf payload) {
+  private void sendRequest(Credential caller, PendingCall<?> call, byte[] header, ByteBuf payload) {
     if (!isOpen()) {
       payload.release();
       call.result.completeExceptionally(closed.join());
@@ -192,9 +221,28 @@ public final class RpcConnection {
           }
         });
     connection.startTicking();
-    connection.send(
-        new Frame(Frame.REQUEST, call.method.id(), requestId, header, payload.readableBytes()),
-        payload);
+    ByteBuf frames =
+        new Frame(Frame.REQUEST, call.method.id(), requestId, header, payload.readableBytes())
+            .encode();
+    if (!caller.equals(selectedCredential)) {
+      selectedCredential = caller;
+      if (selectionFrames.size() == MAX_CACHED_SELECTIONS) {
+        selectionFrames.clear();
+      }
+      Frame selection = selectionFrames.computeIfAbsent(caller, this::newSelectionFrame);
+      frames = Unpooled.wrappedBuffer(selection.encode(), frames);
+    }
+    connection.send(frames, payload);
+  }
+
+  private Frame newSelectionFrame(Credential caller) {
+    Hello claim =
+        Hello.newBuilder()
+            .setApplicationId(caller.getPrincipal().applicationId())
+            .setKeyId(caller.getKeyId())
+            .setProof(ByteString.copyFrom(caller.sign(FramedConnection.SELECTION_PURPOSE, nonces)))
+            .build();
+    return Frame.of(Frame.HANDSHAKE, 0, 0, claim);
   }
 
   /**
@@ -213,7 +261,7 @@ public final class RpcConnection {
     }
     ByteString nonce =
         FramedConnection.newNonce(platform).concat(ByteString.copyFromUtf8(namedAddress));
-    byte[][] nonces = {challenge.getNonce().toByteArray(), nonce.toByteArray()};
+    nonces = new byte[][] {challenge.getNonce().toByteArray(), nonce.toByteArray()};
     expectedProof = credential.sign(FramedConnection.WELCOME_PURPOSE, nonces);
     Hello hello =
         Hello.newBuilder()
@@ -268,6 +316,10 @@ public final class RpcConnection {
       return newReceiver(frame, call);
     }
     RpcException failure = new RpcException(RpcError.parseFrom(frame.header()));
+    if (!selectionFrames.isEmpty()) {
+      // The listener may have refused the selection, and may accept it the next time.
+      selectedCredential = null;
+    }
     removeCall(frame.requestId());
     call.result.completeExceptionally(failure);
     return null;

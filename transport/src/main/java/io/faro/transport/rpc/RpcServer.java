@@ -7,15 +7,22 @@ import io.faro.core.FeatureLevel;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Futures;
 import io.faro.core.runtime.Platform;
+import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
 import io.faro.transport.net.ByteStream;
 import io.faro.transport.net.ConnectionLimit;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.StreamHandler;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.Hello;
 import io.faro.transport.proto.Welcome;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.security.MessageDigest;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +33,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Accepts and authenticates connections, and serves an {@link RpcService} on them. Thread-safe. */
 public final class RpcServer implements AutoCloseable {
-  private static final int MAX_SESSIONS = 200_000;
+  static final String INVALID_CREDENTIAL_MESSAGE =
+      "the credential was not issued by a current key of this cluster";
+
+  private static final int MAX_CONNECTIONS = 200_000;
 
   /** As many as the accept queue holds. With TLS, each takes about 45 KB. */
   private static final int MAX_HANDSHAKES = 16_384;
@@ -41,8 +51,8 @@ public final class RpcServer implements AutoCloseable {
   private final Network network;
   private final Supplier<KeyRing> keyRing;
   private final RpcService service;
-  private final Map<Long, Session> sessionsById = new ConcurrentHashMap<>();
-  private final AtomicLong lastSessionId = new AtomicLong();
+  private final Map<Long, AcceptedConnection> connectionsById = new ConcurrentHashMap<>();
+  private final AtomicLong lastId = new AtomicLong();
   private final AtomicLong refusedCredentialCount = new AtomicLong();
   private volatile Welcome identity = Welcome.getDefaultInstance();
   private volatile Network.@Nullable Listener listener;
@@ -94,17 +104,28 @@ public final class RpcServer implements AutoCloseable {
     boolean changed = serverId != identity.getServerId();
     identity = Welcome.newBuilder().setServerId(serverId).setIncarnation(incarnation).build();
     if (changed) {
-      sessionsById.values().forEach(Session::closeAfterResponses);
+      connectionsById.values().forEach(AcceptedConnection::closeAfterResponses);
     }
   }
 
   /** Sends a notification on every authenticated connection. */
   public <M extends MessageLite> void broadcast(Notification<M> notification, M message) {
-    sessionsById.values().forEach(session -> session.sendNotification(notification, message));
+    Frame frame = notification.toFrame(message);
+    connectionsById.values().forEach(connection -> connection.sendFrame(frame));
+  }
+
+  /**
+   * Sends a notification on the connections that have {@linkplain Session#subscribe subscribed}.
+   */
+  public <M extends MessageLite> void notifySubscribers(Notification<M> notification, M message) {
+    Frame frame = notification.toFrame(message);
+    connectionsById.values().stream()
+        .filter(AcceptedConnection::isSubscribed)
+        .forEach(connection -> connection.sendFrame(frame));
   }
 
   public int getSessionCount() {
-    return sessionsById.size();
+    return connectionsById.size();
   }
 
   public long getRefusedCredentialCount() {
@@ -117,15 +138,16 @@ public final class RpcServer implements AutoCloseable {
    */
   public CompletableFuture<Void> stopGracefully() {
     stopListening();
-    sessionsById.values().forEach(Session::closeAfterResponses);
-    return Futures.allOf(sessionsById.values().stream().map(Session::getCloseFuture).toList());
+    connectionsById.values().forEach(AcceptedConnection::closeAfterResponses);
+    return Futures.allOf(
+        connectionsById.values().stream().map(AcceptedConnection::getCloseFuture).toList());
   }
 
   /** Stops accepting, and closes every connection at once. */
   @Override
   public void close() {
     stopListening();
-    sessionsById.values().forEach(Session::close);
+    connectionsById.values().forEach(AcceptedConnection::close);
   }
 
   ConnectionLimit getHandshakeLimit() {
@@ -134,10 +156,6 @@ public final class RpcServer implements AutoCloseable {
 
   SessionMemory getMemory() {
     return memory;
-  }
-
-  String getPeerAddress() {
-    return peerAddress;
   }
 
   Platform getPlatform() {
@@ -156,7 +174,7 @@ public final class RpcServer implements AutoCloseable {
     return service;
   }
 
-  boolean servesCluster(String expectedClusterId) {
+  private boolean servesCluster(String expectedClusterId) {
     return expectedClusterId.isEmpty()
         || clusterId.isEmpty()
         || clusterId.equals(expectedClusterId);
@@ -173,19 +191,56 @@ public final class RpcServer implements AutoCloseable {
     refusedCredentialCount.incrementAndGet();
   }
 
-  private StreamHandler acceptStream(ByteStream stream) {
-    Session session = new Session(this, lastSessionId.incrementAndGet(), stream);
-    sessionsById.put(session.getId(), session);
-    session.getCloseFuture().thenRun(() -> sessionsById.remove(session.getId()));
-    if (stopping || sessionsById.size() > MAX_SESSIONS) {
-      session.close();
+  Session newSession(AcceptedConnection connection, Principal principal) {
+    return new Session(connection, memory, lastId.incrementAndGet(), principal);
+  }
+
+  /** Returns the credential that {@code hello} proves, or throws {@code UNAUTHENTICATED}. */
+  Credential authenticate(Hello hello, byte[][] nonces) {
+    Credential credential =
+        Arrays.stream(Role.values())
+            .filter(role -> role.name().equals(hello.getRole()))
+            .findFirst()
+            .map(role -> new Principal(role, hello.getApplicationId()))
+            .map(principal -> getKeyRing().find(principal, hello.getKeyId()))
+            .orElse(null);
+    if (credential == null
+        || !MessageDigest.isEqual(
+            credential.sign(FramedConnection.HELLO_PURPOSE, nonces),
+            hello.getProof().toByteArray())) {
+      throw newRefusal(INVALID_CREDENTIAL_MESSAGE);
     }
-    return session.start();
+    if (!servesCluster(hello.getClusterId())) {
+      throw newRefusal("the credential belongs to another cluster");
+    }
+    ByteString namedAddress = RpcConnection.getNamedAddress(hello);
+    if (!namedAddress.isEmpty() && !namedAddress.toStringUtf8().equals(peerAddress)) {
+      throw newRefusal(
+          peerAddress.isEmpty()
+              ? "it is not a coordinator"
+              : "its advertised-address is " + peerAddress);
+    }
+    return credential;
+  }
+
+  private static RpcException newRefusal(String message) {
+    return new RpcException(ErrorCode.ERROR_CODE_UNAUTHENTICATED, message);
+  }
+
+  private StreamHandler acceptStream(ByteStream stream) {
+    long id = lastId.incrementAndGet();
+    AcceptedConnection connection = new AcceptedConnection(this, stream);
+    connectionsById.put(id, connection);
+    connection.getCloseFuture().thenRun(() -> connectionsById.remove(id));
+    if (stopping || connectionsById.size() > MAX_CONNECTIONS) {
+      connection.close();
+    }
+    return connection.start();
   }
 
   private void closeExpiredSessions() {
     long nowNanos = platform.getNanoTime();
-    sessionsById.values().forEach(session -> session.closeIfExpired(nowNanos));
+    connectionsById.values().forEach(connection -> connection.closeIfExpired(nowNanos));
   }
 
   private void stopListening() {

@@ -95,7 +95,7 @@ public final class RpcService {
       }
       requestCount.increment();
       Call<Q, R> call = new Call<>(session, frame, parseRequest(session, frame));
-      session.addCall(frame.requestId(), call);
+      session.connection.addCall(frame.requestId(), call);
       try {
         return invoker.invoke(call, frame.payloadLength());
       } catch (RuntimeException e) {

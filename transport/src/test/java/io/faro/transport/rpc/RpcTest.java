@@ -44,6 +44,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RpcTest {
@@ -97,6 +99,53 @@ class RpcTest {
     RpcConnection connection = connect(keyRing.get().issue(APPLICATION)).join();
     assertFails(push(connection, 8, new byte[1 << 20]), ErrorCode.ERROR_CODE_PERMISSION_DENIED);
     assertThat(push(connection, 7, new byte[3]).join().payload().readableBytes()).isEqualTo(3);
+  }
+
+  @Test
+  void eachCallOnASharedConnectionHasOnlyTheAccessOfItsCaller() {
+    Credential first = keyRing.get().issue(APPLICATION);
+    Credential second = keyRing.get().issue(Principal.ofApplication(8));
+    RpcConnection connection = connect(first).join();
+    for (int round = 0; round < 2; round++) {
+      pushAs(second, connection, 8).join().payload().release();
+      assertFails(pushAs(second, connection, 7), ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+      assertFails(pushAs(first, connection, 8), ErrorCode.ERROR_CODE_PERMISSION_DENIED);
+      pushAs(first, connection, 7).join().payload().release();
+    }
+  }
+
+  /** Application 8 has a session, and 9 has none. */
+  @ParameterizedTest
+  @ValueSource(longs = {8, 9})
+  void refusesAForgedCallerAndKeepsTheConnection(long applicationId) {
+    Credential first = keyRing.get().issue(APPLICATION);
+    RpcConnection connection = connect(first).join();
+    pushAs(keyRing.get().issue(Principal.ofApplication(8)), connection, 8)
+        .join()
+        .payload()
+        .release();
+    Credential forged = Credential.decode(first.encode().replace(".7.", "." + applicationId + "."));
+    Credential node = keyRing.get().issue(Principal.of(Role.CLUSTER));
+
+    assertFails(pushAs(forged, connection, applicationId), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+    assertFails(pushAs(node, connection, applicationId), ErrorCode.ERROR_CODE_UNAUTHENTICATED);
+
+    pushAs(first, connection, 7).join().payload().release();
+  }
+
+  @Test
+  void onlyAnApplicationCanShareItsConnection() {
+    RpcConnection admin = connect(keyRing.get().issue(Principal.of(Role.ADMIN))).join();
+
+    assertFails(
+        pushAs(keyRing.get().issue(APPLICATION), admin, 7), ErrorCode.ERROR_CODE_CONNECTION_FAILED);
+  }
+
+  private static CompletableFuture<Reply<PushResponse>> pushAs(
+      Credential caller, RpcConnection connection, long applicationId) {
+    PushRequest request = PushRequest.newBuilder().setApplicationId(applicationId).build();
+    return connection.call(
+        caller, Methods.PUSH, request, Unpooled.wrappedBuffer(new byte[3]), TIMEOUT);
   }
 
   @Test

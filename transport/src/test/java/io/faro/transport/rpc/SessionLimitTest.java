@@ -96,6 +96,44 @@ class SessionLimitTest {
   }
 
   @Test
+  void anApplicationOverItsLimitDoesNotCloseASharedConnection() {
+    RpcConnection connection = connect(7).join();
+    Credential greedy = keyRing.issue(Principal.ofApplication(8));
+    LocateRequest request = LocateRequest.newBuilder().setAttempts(newBytes(MEBIBYTE)).build();
+    CompletableFuture<?> lastCall = CompletableFuture.completedFuture(null);
+    for (int count = 0; count < 20; count++) {
+      lastCall = connection.call(greedy, Methods.LOCATE, request, TIMEOUT);
+    }
+
+    assertThatThrownBy(lastCall::join).hasMessageContaining("exceed its share of the heap");
+    assertThat(heldCallCount).hasValue(7);
+    ClusterMapRequest mapRequest = ClusterMapRequest.getDefaultInstance();
+    assertThat(connection.call(Methods.GET_CLUSTER_MAP, mapRequest, TIMEOUT).join().getMemberList())
+        .hasSize(MEBIBYTE);
+  }
+
+  @Test
+  void boundsTheUnreadRefusalsOfASharedConnection() throws IOException {
+    Socket socket = openSocket(7);
+    byte[] mapRequest =
+        encode(new Frame(Frame.REQUEST, Methods.GET_CLUSTER_MAP.id(), 1, new byte[0], 0));
+    // These responses fill the socket buffers.
+    for (int count = 0; count < 6; count++) {
+      sendUnlessClosed(socket, mapRequest, mapRequest.length);
+    }
+    byte[] invalidSelection = encode(Frame.of(Frame.HANDSHAKE, 0, 0, Hello.getDefaultInstance()));
+    sendUnlessClosed(socket, invalidSelection, invalidSelection.length);
+
+    for (int count = 0; count < 100_000 && server.getSessionCount() > 0; count++) {
+      sendUnlessClosed(socket, mapRequest, mapRequest.length);
+    }
+
+    await().atMost(TIMEOUT).until(() -> server.getMemory().getRefusalCount() > 0);
+    await().atMost(TIMEOUT).until(() -> server.getSessionCount() == 0);
+    assertServes(7);
+  }
+
+  @Test
   void chargesARequestForItsParsedFields() throws IOException {
     PushRequest.Builder request = PushRequest.newBuilder();
     for (int count = 0; count < 200_000; count++) {

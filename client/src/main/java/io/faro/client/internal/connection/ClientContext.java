@@ -8,6 +8,7 @@ import io.faro.transport.net.Network;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the parts of one client share. */
@@ -19,7 +20,10 @@ public record ClientContext(
     ClientSettings settings,
     ClientListener listener,
     ClientMetrics metrics,
-    LateServers lateServers,
+    ActiveClock clock,
+    FailureDetector detector,
+    RecoveryBudget budget,
+    HedgePolicy pushHedging,
     PendingFutures pendingFutures,
     long originNanos) {
   public static ClientContext create(
@@ -29,7 +33,10 @@ public record ClientContext(
       ClientSettings settings,
       ClientListener listener) {
     long originNanos = platform.getNanoTime() - Duration.ofDays(2).toNanos();
-    SocketQueue sockets = new SocketQueue(loop, () -> platform.getNanoTime() - originNanos);
+    LongSupplier realClock = () -> platform.getNanoTime() - originNanos;
+    SocketQueue sockets = new SocketQueue(loop, realClock);
+    ActiveClock clock = new ActiveClock(loop, realClock);
+    RecoveryBudget budget = new RecoveryBudget();
     return new ClientContext(
         platform,
         new ReclaimingNetwork(network, loop, sockets),
@@ -38,18 +45,26 @@ public record ClientContext(
         settings,
         listener,
         new ClientMetrics(),
-        new LateServers(),
+        clock,
+        new FailureDetector(clock),
+        budget,
+        new HedgePolicy(budget, RecoveryBudget.Purpose.WRITE_HEDGE),
         new PendingFutures(),
         originNanos);
   }
 
-  /** Returns monotonic time on a scale where 0 is older than any timeout. */
+  /** Returns monotonic real time on a scale where 0 is older than any timeout. */
   public long getNanos() {
     return platform.getNanoTime() - originNanos;
   }
 
   public boolean hasElapsed(long startNanos, Duration duration) {
     return getNanos() - startNanos >= duration.toNanos();
+  }
+
+  /** Returns whether the client can afford to reach servers that it may not need. */
+  public boolean allowsSpeculation() {
+    return budget.allows(RecoveryBudget.Purpose.PROBE) && !sockets.hasShortage();
   }
 
   /**

@@ -48,6 +48,10 @@ final class CoordinatorMapSource {
     this.addresses = addresses;
   }
 
+  List<Address> getAddresses() {
+    return addresses;
+  }
+
   /** Records a refresh that found no connected server. The second one in a row sends a request. */
   void recordFailedRefresh(long knownVersion, Consumer<ClusterMap> onMap) {
     int count = ++failedRefreshCount;

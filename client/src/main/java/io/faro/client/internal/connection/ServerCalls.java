@@ -1,6 +1,7 @@
 package io.faro.client.internal.connection;
 
 import com.google.protobuf.MessageLite;
+import io.faro.transport.auth.Credential;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.RpcError;
 import io.faro.transport.rpc.Method;
@@ -11,16 +12,19 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes calls on the current connection of a {@link ServerLink}, and runs their callbacks on the
- * client's loop, to which it is confined. Without a connection, a call fails at once.
+ * Makes one application's calls on the current connection of a {@link ServerLink}, and runs their
+ * callbacks on the client's loop, to which it is confined. Without a connection, a call fails at
+ * once.
  */
 public final class ServerCalls {
   /** Bounds the wait for a server that sends keepalives but never answers. */
@@ -32,35 +36,46 @@ public final class ServerCalls {
   private static final Duration FULL_QUEUE_RETRY_DELAY = Duration.ofMillis(500);
 
   private final ClientContext context;
-  private final Supplier<@Nullable RpcConnection> connectionSupplier;
-  private final Supplier<String> problemSupplier;
-  private int pendingCallCount;
-  private long lastResponseNanos;
-  private long lastQueueProgressNanos;
-  private long lastAnsweredRequestNanos;
+  private final Credential credential;
 
-  /** {@code problemSupplier} gives the error message of a call that has no connection. */
-  ServerCalls(
-      ClientContext context,
-      Supplier<@Nullable RpcConnection> connectionSupplier,
-      Supplier<String> problemSupplier) {
+  /** For each server that was called, its refusal of the credential; empty if there is none. */
+  private final Map<ServerLink, String> refusalsByLink = new LinkedHashMap<>();
+
+  private boolean closed;
+
+  ServerCalls(ClientContext context, Credential credential) {
     this.context = context;
-    this.connectionSupplier = connectionSupplier;
-    this.problemSupplier = problemSupplier;
+    this.credential = credential;
   }
 
   /** Calls a method that has no payload. */
   public <Q extends MessageLite, R extends MessageLite> void call(
-      Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
-    call(method, request, Unpooled.EMPTY_BUFFER, ServerCalls::discardPayload, onSuccess, onFailure);
+      ServerLink link,
+      Method<Q, R> method,
+      Q request,
+      Consumer<R> onSuccess,
+      Consumer<RpcException> onFailure) {
+    call(
+        link,
+        method,
+        request,
+        Unpooled.EMPTY_BUFFER,
+        ServerCalls::discardPayload,
+        onSuccess,
+        onFailure);
   }
 
   /** Calls a method that has no payload, and that the server may queue. */
   public <Q extends MessageLite, R extends MessageLite> void callWithoutTimeout(
-      Method<Q, R> method, Q request, Consumer<R> onSuccess, Consumer<RpcException> onFailure) {
+      ServerLink link,
+      Method<Q, R> method,
+      Q request,
+      Consumer<R> onSuccess,
+      Consumer<RpcException> onFailure) {
     runOnReply(
+        link,
         context.getNanos(),
-        startCall(method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME)
+        startCall(link, method, request, Unpooled.EMPTY_BUFFER, MAX_QUEUE_TIME)
             .thenApply(ServerCalls::discardPayload),
         onSuccess,
         onFailure);
@@ -73,6 +88,7 @@ public final class ServerCalls {
    * @param decoder runs on the I/O thread, and takes ownership of the reply's payload
    */
   public <Q extends MessageLite, R extends MessageLite, T> void call(
+      ServerLink link,
       Method<Q, R> method,
       Q request,
       ByteBuf payload,
@@ -80,8 +96,10 @@ public final class ServerCalls {
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
     runOnReply(
+        link,
         context.getNanos(),
-        startCall(method, request, payload, context.settings().requestTimeout()).thenApply(decoder),
+        startCall(link, method, request, payload, context.settings().requestTimeout())
+            .thenApply(decoder),
         onSuccess,
         onFailure);
   }
@@ -95,6 +113,7 @@ public final class ServerCalls {
    * @param discard gets a decoded reply of a cancelled call
    */
   public <Q extends MessageLite, R extends MessageLite, T> Runnable callCancellably(
+      ServerLink link,
       Method<Q, R> method,
       Q request,
       Function<Reply<R>, T> decoder,
@@ -102,7 +121,7 @@ public final class ServerCalls {
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
     QueuedCall<Q, R, T> call =
-        new QueuedCall<>(method, request, decoder, discard, onSuccess, onFailure);
+        new QueuedCall<>(link, method, request, decoder, discard, onSuccess, onFailure);
     call.send();
     return call::cancel;
   }
@@ -126,55 +145,78 @@ public final class ServerCalls {
     };
   }
 
-  boolean hasPendingCall() {
-    return pendingCallCount > 0;
+  /** Returns the real time at which a server last showed that queued reads advance. */
+  public long getLastProgressNanos(ServerLink link) {
+    RpcConnection connection = link.getConnection();
+    return connection == null
+        ? 0
+        : Math.max(
+            link.getActivity().getLastQueueProgressNanos(),
+            context.getNanos() - connection.getNanosSinceProgress());
   }
 
-  long getLastResponseNanos() {
-    return lastResponseNanos;
+  Credential getCredential() {
+    return credential;
   }
 
-  /** Returns when the refusal of a full queue last showed that it advances. */
-  long getLastQueueProgressNanos() {
-    return lastQueueProgressNanos;
+  @Nullable String findRefusal(ServerLink link) {
+    String refusal = refusalsByLink.get(link);
+    return refusal == null || refusal.isEmpty() ? null : refusal;
   }
 
-  long getLastAnsweredRequestNanos() {
-    return lastAnsweredRequestNanos;
+  /** Returns the called servers that are connected, and have not refused the credential. */
+  Stream<ServerLink> selectAcceptingLinks() {
+    return refusalsByLink.entrySet().stream()
+        .filter(entry -> entry.getValue().isEmpty() && entry.getKey().getConnection() != null)
+        .map(Map.Entry::getKey);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Records the end of the application's session. Its credential may still serve for probes. */
+  void close() {
+    closed = true;
   }
 
   private <Q extends MessageLite, R extends MessageLite> CompletableFuture<Reply<R>> startCall(
-      Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
-    RpcConnection connection = connectionSupplier.get();
+      ServerLink link, Method<Q, R> method, Q request, ByteBuf payload, Duration timeout) {
+    RpcConnection connection = link.getConnection();
     if (connection != null) {
-      return connection.call(method, request, payload, timeout);
+      return connection.call(credential, method, request, payload, timeout);
     }
     payload.release();
     return CompletableFuture.failedFuture(
-        new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, problemSupplier.get()));
+        new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, link.getProblem()));
   }
 
   private <T> void runOnReply(
+      ServerLink link,
       long requestNanos,
       CompletableFuture<T> reply,
       Consumer<T> onSuccess,
       Consumer<RpcException> onFailure) {
-    pendingCallCount++;
+    link.getActivity().recordCallStart();
+    refusalsByLink.putIfAbsent(link, "");
     context.runOnCompletion(
         reply,
         (result, failure) -> {
-          pendingCallCount--;
-          if (failure == null) {
-            lastResponseNanos = context.getNanos();
-            lastAnsweredRequestNanos = Math.max(lastAnsweredRequestNanos, requestNanos);
+          link.getActivity().recordCallEnd(requestNanos, failure == null);
+          RpcException cause = failure == null ? null : RpcException.from(failure);
+          boolean refused =
+              cause != null && cause.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
+          refusalsByLink.put(link, cause != null && refused ? cause.getError().getMessage() : "");
+          if (cause == null) {
             onSuccess.accept(result);
           } else {
-            onFailure.accept(RpcException.from(failure));
+            onFailure.accept(cause);
           }
         });
   }
 
   private final class QueuedCall<Q extends MessageLite, R extends MessageLite, T> {
+    private final ServerLink link;
     private final Method<Q, R> method;
     private final Q request;
     private final Function<Reply<R>, T> decoder;
@@ -190,12 +232,14 @@ public final class ServerCalls {
     private boolean cancelled;
 
     QueuedCall(
+        ServerLink link,
         Method<Q, R> method,
         Q request,
         Function<Reply<R>, T> decoder,
         Consumer<T> discard,
         Consumer<T> onSuccess,
         Consumer<RpcException> onFailure) {
+      this.link = link;
       this.method = method;
       this.request = request;
       this.decoder = decoder;
@@ -209,12 +253,13 @@ public final class ServerCalls {
         return;
       }
       long requestNanos = context.getNanos();
-      RpcConnection connection = connectionSupplier.get();
+      RpcConnection connection = link.getConnection();
       reply =
           connection == null
-              ? startCall(method, request, Unpooled.EMPTY_BUFFER, stallTimeout)
-              : connection.callQueued(method, request, stallTimeout);
+              ? startCall(link, method, request, Unpooled.EMPTY_BUFFER, stallTimeout)
+              : connection.callQueued(credential, method, request, stallTimeout);
       runOnReply(
+          link,
           requestNanos,
           reply.thenApply(decoder),
           result -> (cancelled ? discard : onSuccess).accept(result),
@@ -236,7 +281,7 @@ public final class ServerCalls {
       if (error.hasQueueProgress()) {
         if (queueProgress >= 0 && queueProgress != error.getQueueProgress()) {
           progressNanos = context.getNanos();
-          lastQueueProgressNanos = progressNanos;
+          link.getActivity().recordQueueProgress();
         }
         queueProgress = error.getQueueProgress();
       }

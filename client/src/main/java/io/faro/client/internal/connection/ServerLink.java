@@ -1,5 +1,6 @@
 package io.faro.client.internal.connection;
 
+import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.Display;
@@ -8,8 +9,6 @@ import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.WriteRefusal;
-import io.faro.transport.rpc.Notification;
-import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
@@ -20,20 +19,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The connection to one server, and the failure detector for it. Confined to the client's loop,
- * where all callbacks run.
+ * What the applications of a {@link ServerPool} know of one server. Confined to the client's loop.
  *
  * <p>While a {@link ServerWatch} has the link, it probes a server that has been quiet for {@link
- * #PING_INTERVAL}: it connects if necessary, and asks for the phase. The transport closes a
- * connection that stays silent during a request. An unwatched link sends nothing.
- *
- * <p>Each server also relays which others the coordinator finds silent. Those count as down until
- * they answer a probe, so the clients of a job do not wait for one timeout each.
- *
- * <p>A probe that lacks a socket waits in the {@link SocketQueue}, and leaves the state unchanged.
+ * #PING_INTERVAL}. The transport closes a connection that stays silent during a request. An
+ * unwatched link sends nothing. Times are those of the {@link ActiveClock}.
  */
 public final class ServerLink {
-  /** What this client knows of the server. The cluster map only gives the initial state. */
+  /** The cluster map only gives the initial state. */
   public enum State {
     /** No connection is ready, and no failure is known. */
     CONNECTING,
@@ -56,61 +49,40 @@ public final class ServerLink {
   public static final Duration CONNECT_WAIT = Duration.ofMillis(50);
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerLink.class);
-  private static final Duration SLOW_READ_PENALTY = Duration.ofSeconds(10);
+
+  /** The interval of the probes of a server that is down, while the recovery budget is empty. */
+  private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(10);
 
   private final ClientContext context;
-  private final ServerTable table;
-  private final RpcClient rpcClient;
-  private final ServerCalls calls;
+  private final ActiveClock clock;
+  private final ServerPool pool;
+  private final ServerConnection connection;
+  private final LinkActivity activity;
   private final Set<ServerWatch> watches = new LinkedHashSet<>();
   private Member member;
   private State state;
-  private @Nullable RpcConnection connection;
+  private String problem = "has not answered";
+  private PhaseNotice phase = PhaseNotice.getDefaultInstance();
+  private @Nullable ErrorCode probeError;
   private EventLoop.@Nullable Timer pingTimer;
-  private Set<Integer> relayedSilentIds = Set.of();
-  private WriteRefusal writeRefusal = WriteRefusal.WRITE_REFUSAL_NONE;
-  private boolean isolated;
-  private boolean unregistered;
-  private boolean credentialRefused;
-  private boolean lacksSocket;
-  private boolean queuedForSocket;
-  private long socketTicket;
-  private long probeRequestNanos;
-  private int readerCount;
-  private boolean probing;
-  private boolean closed;
-  private String lastProblem = "has not answered";
-
-  /** Rises when the link disconnects on purpose, which invalidates the probe in progress. */
-  private int generation;
-
-  private long probeStartNanos;
-
-  /** When the phase was last requested. */
-  private long pingNanos;
-
-  /** Unlike {@link #probeStartNanos}, it includes the wait for a socket. */
-  private long connectStartNanos;
 
   /** When a probe last ended or a drain was announced; 0 if the next probe is due at once. */
-  private long evidenceNanos;
+  private long probeResultNanos;
 
-  private long slowReadNanos;
-  private boolean wasSilent;
-
-  /** Whether the server has drained since it was last up. */
-  private boolean drained;
-
-  /** When the server last answered a probe after a silence. */
+  /** When the server last answered after a silence; {@link Long#MAX_VALUE} during one. */
   private long recoveryNanos;
 
-  ServerLink(ClientContext context, ServerTable table, RpcClient rpcClient, Member member) {
-    this.context = context;
-    this.table = table;
-    this.rpcClient = rpcClient;
-    this.calls = new ServerCalls(context, () -> connection, () -> lastProblem);
+  /** Whether the server has drained since it was last up. */
+  private boolean restarting;
+
+  ServerLink(ServerPool pool, Member member) {
+    this.context = pool.getContext();
+    this.clock = context.clock();
+    this.pool = pool;
     this.member = member;
     this.state = member.status() == Member.Status.ACTIVE ? State.CONNECTING : State.DOWN;
+    this.activity = new LinkActivity(context);
+    this.connection = new ServerConnection(pool, this);
   }
 
   public int getServerId() {
@@ -121,21 +93,21 @@ public final class ServerLink {
     return member;
   }
 
-  public ServerCalls getCalls() {
-    return calls;
+  public LinkActivity getActivity() {
+    return activity;
   }
 
   /** Returns the open connection, if any. Its identity stands for the server's incarnation. */
   public @Nullable RpcConnection getConnection() {
-    return connection != null && connection.isOpen() ? connection : null;
-  }
-
-  public boolean isIndependentOf(ServerLink other) {
-    return member.isIndependentOf(other.member);
+    return connection.get();
   }
 
   public State getState() {
     return state;
+  }
+
+  public boolean isIndependentOf(ServerLink other) {
+    return member.isIndependentOf(other.member);
   }
 
   public boolean isWritable() {
@@ -151,109 +123,55 @@ public final class ServerLink {
     return state == State.DRAINING || state == State.DOWN;
   }
 
-  /**
-   * Returns whether no failure is known, but a probe has been unanswered for {@code minAge} while
-   * no general delay explains that.
-   */
-  public boolean isSuspected(Duration minAge) {
-    return !hasFailed() && !isResponsive() && isProbePending(minAge) && isSilenceSignificant();
-  }
-
-  /** Returns whether a server of this one's rack has recently failed by silence. */
-  public boolean isInFailingRack() {
-    return table.hasRecentTimeoutInRack(member.rackHash());
-  }
-
-  /**
-   * Returns whether a short silence is a sign of a failure. Late answers of other servers explain
-   * it, unless its rack is failing.
-   */
-  public boolean isSilenceSignificant() {
-    return !table.areAnswersLate() || isInFailingRack();
-  }
-
-  /** Returns whether the server says that it would not hear of its removal from the cluster. */
-  public boolean isIsolated() {
-    return isolated && isWritable();
-  }
-
-  /** Returns whether the server's process says that no coordinator knows of it. */
-  public boolean isUnregistered() {
-    return unregistered;
-  }
-
-  public boolean hasFullDisks() {
-    return state == State.DRAINING && writeRefusal == WriteRefusal.WRITE_REFUSAL_DISKS_FULL;
-  }
-
-  /**
-   * Returns whether the server takes no pushes, and no restart or drain in progress is the cause.
-   */
-  public boolean isOutOfService() {
-    return !isWritable()
-        && (isReportedDead()
-            || member.status() == Member.Status.DECOMMISSIONING
-            || (state == State.DRAINING
-                && (writeRefusal == WriteRefusal.WRITE_REFUSAL_DECOMMISSIONING
-                    || writeRefusal == WriteRefusal.WRITE_REFUSAL_DISKS_FAILED)));
-  }
-
-  /** Returns whether the probe waits for a socket, or has only just been granted one. */
-  public boolean waitsForSocket() {
-    return lacksSocket && probing && !isProbePending(RECHECK_TIMEOUT);
-  }
-
-  /** Returns whether the server may be disconnected only because this process lacks sockets. */
-  public boolean lacksSocket() {
-    return lacksSocket;
-  }
-
-  public boolean isResponsive() {
-    return !context.hasElapsed(calls.getLastResponseNanos(), RESPONSIVE_PERIOD);
-  }
-
-  /** Returns whether the server has only just answered after a silence. */
-  public boolean isRecovering() {
-    return !context.hasElapsed(recoveryNanos, RECHECK_TIMEOUT);
-  }
-
-  public boolean isSlowForReads() {
-    return !context.hasElapsed(slowReadNanos, SLOW_READ_PENALTY);
-  }
-
   public boolean isReportedDead() {
     return member.status() == Member.Status.DEAD;
   }
 
-  /** Returns when the server last showed that queued reads advance. */
-  public long getLastProgressNanos() {
-    return connection == null
-        ? 0
-        : Math.max(
-            calls.getLastQueueProgressNanos(),
-            context.getNanos() - connection.getNanosSinceProgress());
+  /** Returns whether the server says that it would not hear of its removal from the cluster. */
+  public boolean isIsolated() {
+    return phase.getIsolated() && isWritable();
   }
 
-  public long getLastResponseNanos() {
-    return calls.getLastResponseNanos();
+  /** Returns whether the server's process says that no coordinator knows of it. */
+  public boolean isUnregistered() {
+    return phase.getUnregistered();
   }
 
-  /**
-   * Returns the latest time at which the server is known to have been alive. That is the start of a
-   * request, because its response may have waited in the network or during a pause of this process.
-   */
-  public long getLastAliveNanos() {
-    return calls.getLastAnsweredRequestNanos();
+  public boolean hasFullDisks() {
+    return refusesWrites(WriteRefusal.WRITE_REFUSAL_DISKS_FULL);
   }
 
-  /** Returns whether a connection has been opening for less than {@code maxAge}. */
+  /** Returns whether the server takes no pushes, and no restart in progress is the cause. */
+  public boolean isOutOfService() {
+    return !isWritable()
+        && (isReportedDead()
+            || member.status() == Member.Status.DECOMMISSIONING
+            || refusesWrites(WriteRefusal.WRITE_REFUSAL_DECOMMISSIONING)
+            || refusesWrites(WriteRefusal.WRITE_REFUSAL_DISKS_FAILED));
+  }
+
+  public boolean isResponsive() {
+    return !activity.isQuietFor(RESPONSIVE_PERIOD);
+  }
+
+  /** Returns whether the server has only just answered after a silence. */
+  public boolean isRecovering() {
+    return !clock.hasElapsed(recoveryNanos, RECHECK_TIMEOUT);
+  }
+
+  /** Returns whether the server has had less than {@code maxAge} to accept a connection. */
   public boolean isConnecting(Duration maxAge) {
-    return state == State.CONNECTING && probing && !context.hasElapsed(connectStartNanos, maxAge);
+    return state == State.CONNECTING && connection.isProbing() && !isProbePending(maxAge);
   }
 
   /** Returns whether the server is down by outdated evidence, and a probe will soon renew it. */
   public boolean isRechecking() {
-    return isOutdated() && probing && !isProbePending(RECHECK_TIMEOUT);
+    return isOutdated() && connection.isProbing() && !isProbePending(RECHECK_TIMEOUT);
+  }
+
+  /** Returns whether a probe waits for a socket, so that the state may be outdated for any time. */
+  public boolean isProbeDeferred() {
+    return connection.getState() == ServerConnection.State.AWAITING_SOCKET;
   }
 
   /**
@@ -265,137 +183,49 @@ public final class ServerLink {
         switch (state) {
           case CONNECTING -> true;
           case UP -> false;
-          case DRAINING -> context.hasElapsed(evidenceNanos, RpcConnection.SILENCE_TIMEOUT);
-          case DOWN -> isOutdated() || context.hasElapsed(evidenceNanos, PING_INTERVAL);
+          case DRAINING -> clock.hasElapsed(probeResultNanos, RpcConnection.SILENCE_TIMEOUT);
+          case DOWN -> isOutdated() || clock.hasElapsed(probeResultNanos, PING_INTERVAL);
         };
     if (due) {
-      probe();
+      startProbe();
     }
   }
 
   /** Probes at once a server that has been quiet for a ping interval, even if it is up. */
   public void probeIfQuiet() {
-    if (context.hasElapsed(getLastEvidenceNanos(), PING_INTERVAL)) {
-      probe();
+    if (getQuietNanos() >= PING_INTERVAL.toNanos()) {
+      startProbe();
     }
   }
 
   /**
-   * Makes sure that a ping from {@code nanos} or later is under way, whose answer notifies the
-   * watches. It does not wait for an older probe, which would take up to another round trip.
+   * Makes sure that a ping from the real time {@code nanos} or later is under way, whose answer
+   * notifies the watches. An older probe would take up to another round trip.
    */
   public void pingUnlessSentSince(long nanos) {
-    if (pingNanos < nanos) {
-      pingNanos = context.getNanos();
+    if (activity.getLastPingNanos() < nanos) {
+      recordPing();
       // The periodic probe reads the phase, and handles a failure.
-      calls.callWithoutTimeout(
-          Methods.GET_PHASE, Empty.getDefaultInstance(), notice -> notifyWatches(), failure -> {});
+      pool.getProbeCalls()
+          .callWithoutTimeout(
+              this,
+              Methods.GET_PHASE,
+              Empty.getDefaultInstance(),
+              notice -> notifyWatches(),
+              failure -> {});
     }
   }
 
   /** Records that a push on {@code rejectingConnection} met the split signal. */
   public void recordSplit(@Nullable RpcConnection rejectingConnection, RpcException reason) {
-    if (isWritable() && rejectingConnection == connection) {
+    if (isWritable() && rejectingConnection == getConnection()) {
       setState(State.DRAINING, String.valueOf(reason.getMessage()));
     }
   }
 
-  /**
-   * One server may have returned by the time another fails, as between two waves. So only a probe
-   * after the latest failure shows that both are unavailable.
-   */
-  private boolean isOutdated() {
-    return state == State.DOWN
-        && (evidenceNanos < table.getLastFailureNanos()
-            || context.hasElapsed(evidenceNanos, RpcConnection.SILENCE_TIMEOUT));
-  }
-
-  private boolean isProbePending(Duration minAge) {
-    return probing && !queuedForSocket && context.hasElapsed(probeStartNanos, minAge);
-  }
-
-  /** Connects if necessary and asks for the phase, unless a probe is in progress. */
-  public void probe() {
-    probeRequestNanos = context.getNanos();
-    if (probing || closed) {
-      return;
-    }
-    probing = true;
-    probeStartNanos = context.getNanos();
-    connectStartNanos = probeStartNanos;
-    if (getConnection() != null) {
-      requestPhase();
-      return;
-    }
-    socketTicket = context.sockets().takeTicket();
-    if (context.sockets().hasWaitingLink()) {
-      awaitSocket();
-    } else {
-      openConnection();
-    }
-  }
-
-  private void awaitSocket() {
-    lacksSocket = true;
-    queuedForSocket = true;
-    lastProblem = context.sockets().getLastFailure();
-    context.sockets().addWaitingLink(socketTicket, this);
-  }
-
-  /** Ends the wait for a socket. Returns false if no request needs the connection any more. */
-  boolean useSocket() {
-    queuedForSocket = false;
-    probing = !context.hasElapsed(probeRequestNanos, RECHECK_TIMEOUT);
-    if (probing) {
-      probeStartNanos = context.getNanos();
-      openConnection();
-    }
-    return probing;
-  }
-
-  private void openConnection() {
-    int probeGeneration = generation;
-    Notification.Listener listener =
-        Methods.PHASE_CHANGED.newListener(
-            notice -> context.loop().execute(() -> onPhaseNotice(probeGeneration, notice)));
-    context.runOnCompletion(
-        rpcClient.connect(member.address(), listener),
-        (opened, failure) -> {
-          if (probeGeneration != generation) {
-            if (opened != null) {
-              opened.close();
-            }
-          } else if (failure == null) {
-            onConnected(opened);
-          } else if (RpcException.from(failure).lacksSocket()) {
-            // A failed probe would divert requests to spares, which need further sockets.
-            context
-                .sockets()
-                .recordLinkFailure(String.valueOf(RpcException.from(failure).getMessage()));
-            awaitSocket();
-          } else {
-            failProbe(RpcException.from(failure));
-          }
-        });
-  }
-
-  /** Keeps the connection from being reclaimed until {@link #removeReader}. */
-  public void addReader() {
-    readerCount++;
-  }
-
-  public void removeReader() {
-    readerCount--;
-  }
-
-  /** Makes readers prefer other servers for a while. */
-  public void recordSlowRead() {
-    slowReadNanos = context.getNanos();
-  }
-
   /** Returns the server's identity and its latest failure, for error messages. */
   public String describeProblem() {
-    return this + ": " + lastProblem;
+    return this + ": " + getProblem();
   }
 
   @Override
@@ -403,37 +233,25 @@ public final class ServerLink {
     return member.describe();
   }
 
-  ServerTable getTable() {
-    return table;
+  String getProblem() {
+    return isProbeDeferred() ? context.sockets().getLastFailure() : problem;
   }
 
-  boolean hasRefusedCredential() {
-    return credentialRefused;
+  ServerPool getPool() {
+    return pool;
   }
 
-  void updateMember(Member current) {
-    if (!current.equals(member)) {
-      evidenceNanos = 0;
-    }
-    boolean moved = !current.address().equals(member.address());
-    member = current;
-    // A process that still answers at the previous address has been replaced.
-    if (moved && !closed) {
-      closeConnection();
-      setState(State.CONNECTING, "has not answered");
-    }
+  boolean isProbePending(Duration minAge) {
+    return connection.getProbeAgeNanos() >= minAge.toNanos();
   }
 
-  /**
-   * Marks the server as down, unless this client has better evidence: a recent response, or a
-   * pending call, whose connection has a timeout. A probe in progress continues.
-   */
-  void recordReportedSilence() {
-    if (!hasFailed()
-        && !calls.hasPendingCall()
-        && context.hasElapsed(calls.getLastResponseNanos(), RpcConnection.SILENCE_TIMEOUT)) {
-      setState(State.DOWN, "its heartbeats have stopped");
-    }
+  boolean hasRefusedHandshake() {
+    return probeError == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
+  }
+
+  /** A slice watches every server that has one of its copies, until the slice is saved. */
+  boolean isIdle(Duration minQuietTime) {
+    return watches.isEmpty() && !activity.isInUse() && activity.isQuietFor(minQuietTime);
   }
 
   void addWatch(ServerWatch watch) {
@@ -445,40 +263,154 @@ public final class ServerLink {
     watches.remove(watch);
   }
 
-  void closeIfIdle(Duration idleTime) {
-    if (connection != null) {
-      connection.closeIfIdle(idleTime);
+  void recordPing() {
+    activity.recordPing();
+  }
+
+  void updateMember(Member current) {
+    Member previous = member;
+    member = current;
+    probeResultNanos = current.equals(previous) ? probeResultNanos : 0;
+    // A process that still answers at the previous address has been replaced.
+    if (!current.address().equals(previous.address())) {
+      disconnect(State.CONNECTING, "has not answered");
     }
   }
 
-  /** A slice watches every server that has one of its copies, until the slice is saved. */
-  boolean isIdle(Duration minQuietTime) {
-    return watches.isEmpty()
-        && readerCount == 0
-        && !calls.hasPendingCall()
-        && context.hasElapsed(calls.getLastResponseNanos(), minQuietTime);
+  /**
+   * Marks the server as down, unless this client has better evidence: a recent response, or a
+   * pending call, whose connection has a timeout. A probe in progress continues.
+   */
+  void onReportedSilence() {
+    if (!hasFailed()
+        && !activity.hasPendingCall()
+        && activity.isQuietFor(RpcConnection.SILENCE_TIMEOUT)) {
+      recordSilence(connection.getProbeAgeNanos());
+      setState(State.DOWN, "its heartbeats have stopped");
+    }
   }
 
-  /** Closes a connection without a call. The state changes at once, so no call can race it. */
-  void reclaimConnection() {
-    closeConnection();
-    lacksSocket = true;
-    evidenceNanos = 0;
-    setState(state == State.UP ? State.CONNECTING : State.DOWN, "disconnected to free a socket");
+  void onConnected(long probeAgeNanos) {
+    recoveryNanos = probeAgeNanos >= PING_INTERVAL.toNanos() ? Long.MAX_VALUE : recoveryNanos;
+    phase = phase.toBuilder().clearSilentServerIds().build();
+    probeError = null;
+    activity.recordSlowPush(Delay.NONE);
   }
 
-  void close() {
-    closed = true;
-    closeConnection();
-    setState(State.DOWN, "the connection was closed locally");
+  void onProbeAnswered(PhaseNotice notice, long ageNanos) {
+    if (ageNanos >= RECHECK_TIMEOUT.toNanos()) {
+      context.detector().recordLateAnswer(this);
+    }
+    probeResultNanos = clock.getNanos();
+    if (recoveryNanos == Long.MAX_VALUE || ageNanos >= RESPONSIVE_PERIOD.toNanos()) {
+      recoveryNanos = probeResultNanos;
+    }
+    onPhase(notice);
+    notifyWatches();
+  }
+
+  void onPhase(PhaseNotice notice) {
+    PhaseNotice previous = phase;
+    phase = notice;
+    switch (notice.getPhase()) {
+      case SERVER_PHASE_SERVING -> setState(State.UP, "connected");
+      case SERVER_PHASE_DRAINING ->
+          setState(State.DRAINING, Display.formatEnum(notice.getWriteRefusal()).replace('_', ' '));
+      default -> setState(State.DOWN, Display.formatEnum(notice.getPhase()));
+    }
+    pool.getSilenceReports()
+        .applyList(notice.getSilentServerIdsList(), previous.getSilentServerIdsList());
+  }
+
+  void onProbeFailed(RpcException failure, long ageNanos) {
+    if (isOutdated() && ageNanos < RECHECK_TIMEOUT.toNanos()) {
+      notifyWatches();
+    }
+    recordSilence(ageNanos);
+    probeError = failure.getCode();
+    setState(State.DOWN, String.valueOf(failure.getMessage()));
+    probeResultNanos = clock.getNanos();
+    pool.getMaps().refresh();
+  }
+
+  /**
+   * An idle connection that ends says nothing about the server's present state. The successor of a
+   * restarting server may be listening already.
+   */
+  void onClosed(RpcException cause) {
+    boolean idle = state == State.UP && !activity.hasPendingCall() && watches.isEmpty();
+    disconnect(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));
+    if (restarting && !activity.isQuietFor(FailureDetector.MEMORY)) {
+      startProbe();
+    }
+  }
+
+  /** The state changes at once, so no call can race the end of the connection. */
+  void disconnect(State newState, String reason) {
+    connection.disconnect();
+    probeResultNanos = 0;
+    setState(newState, reason);
+  }
+
+  private void setState(State newState, String description) {
+    State previous = state;
+    state = newState;
+    problem = description;
+    restarting = state == State.DRAINING || (restarting && state != State.UP);
+    if (state != previous) {
+      probeResultNanos = state == State.DRAINING ? clock.getNanos() : probeResultNanos;
+      if (hasFailed() && (previous == State.CONNECTING || previous == State.UP) && pool.has(this)) {
+        LOG.info("Not pushing to {}", describeProblem());
+        pool.recordFailure();
+      }
+      notifyWatches();
+    }
+    pool.getSilenceReports().updateSubscription(this);
+  }
+
+  /** A restarted server is slow while all clients connect, which says nothing about the others. */
+  private void recordSilence(long probeAgeNanos) {
+    if (probeAgeNanos >= RESPONSIVE_PERIOD.toNanos()) {
+      recoveryNanos = Long.MAX_VALUE;
+      if (!restarting && member.status() != Member.Status.MAINTENANCE) {
+        context.detector().recordTimeout(member);
+      }
+    }
+  }
+
+  private boolean refusesWrites(WriteRefusal refusal) {
+    return state == State.DRAINING && phase.getWriteRefusal() == refusal;
+  }
+
+  /**
+   * One server may have returned by the time another fails, as between two waves. So only a probe
+   * after the latest failure shows that both are unavailable.
+   */
+  private boolean isOutdated() {
+    return state == State.DOWN
+        && (probeResultNanos < pool.getLastFailureNanos()
+            || clock.hasElapsed(probeResultNanos, RpcConnection.SILENCE_TIMEOUT));
+  }
+
+  private void startProbe() {
+    if (pool.has(this)
+        && (state != State.DOWN
+            || context.budget().allows(Purpose.PROBE)
+            || clock.hasElapsed(probeResultNanos, MAX_PROBE_INTERVAL))) {
+      connection.startProbe();
+    }
+  }
+
+  /** Any response shows that a server is still up, but only a probe that it is up again. */
+  private long getQuietNanos() {
+    return state == State.UP ? activity.getQuietNanos() : clock.getNanosSince(probeResultNanos);
   }
 
   private void schedulePing() {
-    if (pingTimer == null && !watches.isEmpty() && !closed) {
-      long quietNanos = context.getNanos() - getLastEvidenceNanos();
-      long delayNanos =
-          PING_INTERVAL.toNanos() - (quietNanos < PING_INTERVAL.toNanos() ? quietNanos : 0);
-      pingTimer = context.loop().schedule(Duration.ofNanos(delayNanos), this::onPingTimer);
+    if (pingTimer == null && !watches.isEmpty() && pool.has(this)) {
+      long remainingNanos = PING_INTERVAL.toNanos() - getQuietNanos();
+      Duration delay = remainingNanos > 0 ? Duration.ofNanos(remainingNanos) : PING_INTERVAL;
+      pingTimer = context.loop().schedule(delay, this::onPingTimer);
     }
   }
 
@@ -488,150 +420,6 @@ public final class ServerLink {
       probeIfQuiet();
     }
     schedulePing();
-  }
-
-  /** Any response shows that a server is still up, but only a probe that it is up again. */
-  private long getLastEvidenceNanos() {
-    return state == State.UP ? calls.getLastResponseNanos() : evidenceNanos;
-  }
-
-  private void closeConnection() {
-    generation++;
-    probing = false;
-    queuedForSocket = false;
-    context.sockets().removeWaitingLink(socketTicket);
-    if (connection != null) {
-      connection.close();
-      connection = null;
-      context.sockets().removeConnectedLink(this);
-    }
-  }
-
-  private void onConnected(RpcConnection opened) {
-    if (opened.getServerId() != member.serverId()) {
-      opened.close();
-      failProbe(
-          new RpcException(
-              ErrorCode.ERROR_CODE_CONNECTION_FAILED,
-              "the address answers with server id " + opened.getServerId()));
-      return;
-    }
-    wasSilent |= isProbePending(PING_INTERVAL);
-    connection = opened;
-    context.sockets().addConnectedLink(this);
-    relayedSilentIds = Set.of();
-    credentialRefused = false;
-    opened
-        .getCloseFuture()
-        .thenAccept(cause -> context.loop().execute(() -> onClosed(opened, cause)));
-    requestPhase();
-  }
-
-  private void requestPhase() {
-    int probeGeneration = generation;
-    pingNanos = context.getNanos();
-    calls.callWithoutTimeout(
-        Methods.GET_PHASE,
-        Empty.getDefaultInstance(),
-        notice -> {
-          if (probeGeneration == generation) {
-            lacksSocket = false;
-            if (isProbePending(RECHECK_TIMEOUT)) {
-              context.lateServers().recordLateAnswer(this, context.getNanos());
-            }
-            if (wasSilent || isProbePending(RESPONSIVE_PERIOD)) {
-              wasSilent = false;
-              recoveryNanos = context.getNanos();
-            }
-            setPhase(notice);
-            finishProbe();
-            notifyWatches();
-          }
-        },
-        failure -> {
-          if (probeGeneration == generation) {
-            closeConnection();
-            failProbe(failure);
-          }
-        });
-  }
-
-  private void failProbe(RpcException failure) {
-    if (isRechecking()) {
-      notifyWatches();
-    }
-    lacksSocket = false;
-    credentialRefused = failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED;
-    setState(State.DOWN, String.valueOf(failure.getMessage()));
-    finishProbe();
-    table.refreshClusterMap();
-  }
-
-  private void finishProbe() {
-    probing = false;
-    evidenceNanos = context.getNanos();
-    table.notifyObservers();
-  }
-
-  private void onPhaseNotice(int noticeGeneration, PhaseNotice notice) {
-    if (noticeGeneration == generation && connection != null) {
-      setPhase(notice);
-    }
-  }
-
-  private void setPhase(PhaseNotice notice) {
-    WriteRefusal refusal = notice.getWriteRefusal();
-    writeRefusal = refusal;
-    isolated = notice.getIsolated();
-    unregistered = notice.getUnregistered();
-    switch (notice.getPhase()) {
-      case SERVER_PHASE_SERVING -> setState(State.UP, "connected");
-      case SERVER_PHASE_DRAINING ->
-          setState(
-              State.DRAINING,
-              refusal == WriteRefusal.WRITE_REFUSAL_NONE
-                  ? "draining"
-                  : Display.formatEnum(refusal).replace('_', ' '));
-      default -> setState(State.DOWN, Display.formatEnum(notice.getPhase()));
-    }
-    if (!relayedSilentIds.containsAll(notice.getSilentServerIdsList())) {
-      table.recordReportedSilence(notice.getSilentServerIdsList(), relayedSilentIds);
-    }
-    relayedSilentIds = Set.copyOf(notice.getSilentServerIdsList());
-  }
-
-  /** An idle connection that ends says nothing about the server's present state. */
-  private void onClosed(RpcConnection closedConnection, RpcException cause) {
-    if (closedConnection == connection) {
-      connection = null;
-      context.sockets().removeConnectedLink(this);
-      evidenceNanos = 0;
-      boolean idle = state == State.UP && !calls.hasPendingCall() && watches.isEmpty();
-      setState(idle ? State.CONNECTING : State.DOWN, String.valueOf(cause.getMessage()));
-    }
-  }
-
-  private void setState(State newState, String description) {
-    lastProblem = description;
-    if (newState == State.DOWN && isProbePending(RESPONSIVE_PERIOD)) {
-      wasSilent = true;
-      // A restarted server is slow while all clients connect, which says nothing about the others.
-      if (!drained && member.status() != Member.Status.MAINTENANCE) {
-        table.recordTimeout(member);
-      }
-    }
-    drained = newState == State.DRAINING || (drained && newState != State.UP);
-    if (newState != state) {
-      boolean hadFailed = hasFailed();
-      state = newState;
-      evidenceNanos = state == State.DRAINING ? context.getNanos() : evidenceNanos;
-      if (hasFailed() && !hadFailed && !closed) {
-        LOG.info("Not pushing to {}", describeProblem());
-        table.recordFailure();
-      }
-      notifyWatches();
-      table.notifyObservers();
-    }
   }
 
   private void notifyWatches() {

@@ -33,10 +33,10 @@ public final class SocketQueue {
   private final LongSupplier clock;
 
   /** Oldest connection first. */
-  private final Set<ServerLink> connectedLinks = new LinkedHashSet<>();
+  private final Set<ServerConnection> connections = new LinkedHashSet<>();
 
   /** A link that fails again returns to its position. */
-  private final NavigableMap<Long, ServerLink> waitingLinksByTicket = new TreeMap<>();
+  private final NavigableMap<Long, ServerConnection> waitersByTicket = new TreeMap<>();
 
   private final Queue<Runnable> priorityRetries = new ArrayDeque<>();
   private long lastTicket;
@@ -62,30 +62,28 @@ public final class SocketQueue {
     return lastFailure;
   }
 
-  boolean hasWaitingLink() {
-    return !waitingLinksByTicket.isEmpty();
+  boolean hasWaiter() {
+    return !waitersByTicket.isEmpty();
   }
 
   long takeTicket() {
     return ++lastTicket;
   }
 
-  void addWaitingLink(long ticket, ServerLink link) {
-    waitingLinksByTicket.put(ticket, link);
+  void addWaiter(long ticket, ServerConnection connection) {
+    waitersByTicket.put(ticket, connection);
     scheduleStep();
   }
 
-  void removeWaitingLink(long ticket) {
-    waitingLinksByTicket.remove(ticket);
-  }
-
-  void addConnectedLink(ServerLink link) {
-    connectedLinks.add(link);
+  void addConnected(ServerConnection connection) {
+    connections.add(connection);
     progressNanos = clock.getAsLong();
   }
 
-  void removeConnectedLink(ServerLink link) {
-    connectedLinks.remove(link);
+  /** Removes a connection that has waited with {@code ticket}, or was connected. */
+  void remove(long ticket, ServerConnection connection) {
+    waitersByTicket.remove(ticket);
+    connections.remove(connection);
   }
 
   /** Runs {@code retry}, for a connection that got no socket, when sockets have been freed. */
@@ -110,7 +108,7 @@ public final class SocketQueue {
   }
 
   private int countWaiters() {
-    return waitingLinksByTicket.size() + priorityRetries.size();
+    return waitersByTicket.size() + priorityRetries.size();
   }
 
   private void scheduleStep() {
@@ -134,8 +132,8 @@ public final class SocketQueue {
       for (; grantedCount < grantCount && !priorityRetries.isEmpty(); grantedCount++) {
         priorityRetries.remove().run();
       }
-      while (grantedCount < grantCount && !waitingLinksByTicket.isEmpty()) {
-        grantedCount += waitingLinksByTicket.pollFirstEntry().getValue().useSocket() ? 1 : 0;
+      while (grantedCount < grantCount && !waitersByTicket.isEmpty()) {
+        grantedCount += waitersByTicket.pollFirstEntry().getValue().useSocket() ? 1 : 0;
       }
       grantCount = Math.max(1, 2 * grantedCount);
     }
@@ -147,14 +145,15 @@ public final class SocketQueue {
   /** Closes all long idle connections, and others for the waiting links. Returns their number. */
   private int reclaimConnections() {
     List<ServerLink> idleLinks =
-        connectedLinks.stream()
+        connections.stream()
+            .map(connection -> connection.link)
             .filter(link -> link.isIdle(ServerLink.CONNECT_WAIT))
-            .sorted(Comparator.comparingLong(ServerLink::getLastResponseNanos))
+            .sorted(Comparator.comparingLong(link -> link.getActivity().getLastAliveNanos()))
             .toList();
     int count = 0;
     for (ServerLink link : idleLinks) {
       if (count < countWaiters() || link.isIdle(RpcConnection.SILENCE_TIMEOUT)) {
-        link.reclaimConnection();
+        reclaimConnection(link);
         count++;
       }
     }
@@ -166,20 +165,29 @@ public final class SocketQueue {
    * located blocks. Closing such a connection costs a repeated request, and ends a deadlock.
    */
   private int preemptConnections() {
-    Set<ServerTable> waitingTables = new HashSet<>();
-    waitingLinksByTicket.values().forEach(link -> waitingTables.add(link.getTable()));
+    Set<ServerPool> waitingPools = new HashSet<>();
+    waitersByTicket.values().forEach(waiter -> waitingPools.add(waiter.link.getPool()));
     List<ServerLink> candidates =
-        connectedLinks.stream()
-            .filter(link -> waitingTables.contains(link.getTable()))
-            .filter(link -> !link.getCalls().hasPendingCall())
+        connections.stream()
+            .map(connection -> connection.link)
+            .filter(link -> waitingPools.contains(link.getPool()))
+            .filter(link -> !link.getActivity().hasPendingCall())
             .toList();
     int count =
         Math.min(
-            waitingLinksByTicket.size(),
+            waitersByTicket.size(),
             (candidates.size() + PREEMPTION_DIVISOR - 1) / PREEMPTION_DIVISOR);
-    candidates.subList(0, count).forEach(ServerLink::reclaimConnection);
+    candidates.subList(0, count).forEach(SocketQueue::reclaimConnection);
     progressNanos = clock.getAsLong();
     return count;
+  }
+
+  private static void reclaimConnection(ServerLink link) {
+    link.disconnect(
+        link.getState() == ServerLink.State.UP
+            ? ServerLink.State.CONNECTING
+            : ServerLink.State.DOWN,
+        "disconnected to free a socket");
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

@@ -54,6 +54,10 @@ public final class WaitRecorder {
     delayedReads.remove(remainingNanos);
   }
 
+  synchronized boolean hasUnreported() {
+    return !unreportedNanos.isEmpty() || !delayedReads.isEmpty();
+  }
+
   /** Returns the times since the previous call. It must run on the client's loop. */
   synchronized WaitTimes takeUnreported() {
     WaitTimes.Builder times = WaitTimes.newBuilder();

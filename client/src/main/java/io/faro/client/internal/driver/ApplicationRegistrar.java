@@ -7,16 +7,21 @@ import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.core.Address;
 import io.faro.core.Durability;
+import io.faro.core.FeatureLevel;
+import io.faro.core.runtime.EventLoop;
 import io.faro.transport.CoordinatorClient;
 import io.faro.transport.Methods;
+import io.faro.transport.ProtoConversions;
 import io.faro.transport.auth.Credential;
 import io.faro.transport.proto.RegisterApplicationRequest;
 import io.faro.transport.proto.RegisterApplicationResponse;
 import io.faro.transport.proto.RenewLeaseResponse;
+import io.faro.transport.rpc.ConnectionPool;
 import io.faro.transport.rpc.Notification;
 import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,6 +32,7 @@ import java.util.stream.Stream;
 /**
  * Registers a driver's application, and its successor after a lease has expired.
  *
+ * @param poolsByClusterId the connections that the client's applications share; on its loop
  * @param factory starts the application, on the client's loop
  */
 public record ApplicationRegistrar(
@@ -34,6 +40,7 @@ public record ApplicationRegistrar(
     List<Address> addresses,
     Supplier<Credential> clientCredential,
     ApplicationInfo info,
+    Map<String, ConnectionPool> poolsByClusterId,
     Function<Registration, Application> factory) {
   /**
    * What the coordinators have granted.
@@ -44,16 +51,37 @@ public record ApplicationRegistrar(
       ApplicationRegistrar registrar,
       Address leaderAddress,
       Credential credential,
-      RenewLeaseResponse lease) {
+      RenewLeaseResponse lease,
+      FeatureLevel featureLevel) {
+    /**
+     * Returns whether no node of 0.2.1 can return, which needs a connection for each application.
+     */
+    boolean allowsSharing() {
+      return featureLevel.isAtLeast(FeatureLevel.V0_3_0);
+    }
+
     CoordinatorClient newCoordinatorClient() {
       List<Address> leaderFirst =
           Stream.concat(Stream.of(leaderAddress), registrar.addresses.stream()).distinct().toList();
-      return registrar.newCoordinatorClient(leaderFirst, () -> credential);
+      if (!allowsSharing()) {
+        return registrar.newCoordinatorClient(leaderFirst, () -> credential);
+      }
+      RpcClient client = registrar.newRpcClient(() -> credential);
+      EventLoop loop = registrar.context.loop();
+      ConnectionPool pool =
+          registrar.poolsByClusterId.compute(
+              credential.getClusterId(),
+              (clusterId, current) ->
+                  current != null && current.tryRetain()
+                      ? current
+                      : new ConnectionPool(client, loop, Notification.Listener.NONE));
+      return new CoordinatorClient(client, loop, leaderFirst, pool, credential);
     }
   }
 
   ApplicationRegistrar withAddresses(List<Address> currentAddresses) {
-    return new ApplicationRegistrar(context, currentAddresses, clientCredential, info, factory);
+    return new ApplicationRegistrar(
+        context, currentAddresses, clientCredential, info, poolsByClusterId, factory);
   }
 
   RpcClient newRpcClient(Supplier<Credential> credential) {
@@ -102,7 +130,12 @@ public record ApplicationRegistrar(
   private Registration toRegistration(RegisterApplicationResponse response, Address leaderAddress) {
     Credential credential =
         Credential.decode(response.getToken()).bindToCluster(response.getClusterId());
-    return new Registration(this, leaderAddress, credential, response.getLease());
+    return new Registration(
+        this,
+        leaderAddress,
+        credential,
+        response.getLease(),
+        ProtoConversions.decodeClusterMap(response.getLease().getMemberList()).getFeatureLevel());
   }
 
   private CoordinatorClient newCoordinatorClient(

@@ -115,7 +115,8 @@ final class BlockFetcher {
     for (Transfer transfer : transfers) {
       RangeFetch fetch = transfer.original != null ? transfer.original : transfer.hedge;
       if (transfer.window == window && fetch != null) {
-        progressNanos = Math.max(progressNanos, fetch.link.getLastProgressNanos());
+        progressNanos =
+            Math.max(progressNanos, servers.getCalls().getLastProgressNanos(fetch.link));
       }
     }
     return progressNanos;
@@ -128,7 +129,7 @@ final class BlockFetcher {
     }
     for (Transfer transfer : transfers) {
       RangeFetch original = transfer.original;
-      long ageNanos = original == null ? 0 : context.getNanos() - original.startNanos;
+      long ageNanos = original == null ? 0 : context.clock().getNanos() - original.startNanos;
       if (original == null || transfer.hedge != null || !hedging.isOverdue(ageNanos)) {
         continue;
       }
@@ -181,12 +182,13 @@ final class BlockFetcher {
       ranges.add(range.attemptId, range.partition, range.start, range.end - range.start, false, 0);
     }
     return new RangeFetch(
+        servers.getCalls(),
         link,
         handle.getKey(),
         ranges,
         transfer.getMaxBytes(),
         locator.shouldFailOnStall(link.getServerId()),
-        context.getNanos());
+        context.clock().getNanos());
   }
 
   /** Returns a server that shares a list of the transfer's first stream with {@code slowLink}. */
@@ -209,7 +211,7 @@ final class BlockFetcher {
     int addedCount = transfer.window.addBlocks(payload);
     payload.release();
     transfer.slots.and(transfer.window.missingSlots);
-    long latencyNanos = context.getNanos() - fetch.startNanos;
+    long latencyNanos = context.clock().getNanos() - fetch.startNanos;
     hedging.recordResponse(payload.getByteCount(), latencyNanos);
     RangeFetch original = transfer.original;
     removeFetch(transfer, fetch, addedCount == 0 || hedging.isFast(latencyNanos));
@@ -234,7 +236,7 @@ final class BlockFetcher {
   /** A server that is slow to send from its memory has a slow link or process. */
   private void leaveSlowServer(ServerLink link) {
     if (locator.hasOnlyCachedBlocks(link.getServerId())) {
-      link.recordSlowRead();
+      link.getActivity().recordSlowRead();
       table.removeServer(link.getServerId());
       locator.startPass();
     }

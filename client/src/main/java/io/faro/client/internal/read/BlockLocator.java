@@ -4,9 +4,11 @@ import io.faro.client.FaroException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.HedgePolicy;
+import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.connection.ServerWatch;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockRanges;
 import io.faro.core.runtime.EventLoop;
@@ -64,7 +66,7 @@ final class BlockLocator implements LocateCall.Listener {
   private final InlineBlocks inlineBlocks;
   private final HedgePolicy hedging;
   private final Listener listener;
-  private final Runnable serverObserver = this::advanceSearch;
+  private final ServerWatch watch;
   private final SearchHistory history;
   private final boolean replicated;
   private final LossProof proof;
@@ -104,6 +106,7 @@ final class BlockLocator implements LocateCall.Listener {
     this.inlineBlocks = inlineBlocks;
     this.hedging = resources.locateHedging;
     this.listener = listener;
+    this.watch = new ServerWatch(context, this::advanceSearch);
     this.history = new SearchHistory(context);
     this.replicated = handle.getDurability() == Durability.REPLICATED;
     this.proof = new LossProof(servers, handle, this::advanceSearch);
@@ -125,7 +128,6 @@ final class BlockLocator implements LocateCall.Listener {
     if (tickTimer == null) {
       searchStartNanos = context.getNanos();
       tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::advanceSearch);
-      servers.addObserver(serverObserver);
     }
     advanceSearch();
   }
@@ -141,12 +143,14 @@ final class BlockLocator implements LocateCall.Listener {
    */
   void prefetchFinalMap() {
     prefetchingFinalMap = true;
-    servers.fetchCurrentMap(
-        () -> {
-          prefetchingFinalMap = false;
-          hasRefreshedFinalMap = !history.allowsRetries();
-          advanceSearch();
-        });
+    servers
+        .getMaps()
+        .fetchCurrentMap(
+            () -> {
+              prefetchingFinalMap = false;
+              hasRefreshedFinalMap = !history.allowsRetries();
+              advanceSearch();
+            });
   }
 
   /** Ends the retries of unavailable servers. The available ones are still asked. */
@@ -197,7 +201,7 @@ final class BlockLocator implements LocateCall.Listener {
   long getProgressNanos() {
     return history.getPendingCalls().stream()
         .filter(call -> call.query.asksHolder)
-        .mapToLong(call -> call.link.getLastProgressNanos())
+        .mapToLong(call -> servers.getCalls().getLastProgressNanos(call.link))
         .max()
         .orElse(WaitBudget.NOT_QUEUED);
   }
@@ -208,7 +212,7 @@ final class BlockLocator implements LocateCall.Listener {
 
   void close() {
     closed = true;
-    sourceLinks.forEach(ServerLink::removeReader);
+    sourceLinks.forEach(link -> link.getActivity().removeReader());
     sourceLinks.clear();
     stopSearch();
   }
@@ -216,11 +220,11 @@ final class BlockLocator implements LocateCall.Listener {
   @Override
   public void onPage(LocateCall call, BlockRanges ranges, ReceivedBlocks blocks, boolean finished) {
     int byteCount = blocks.getByteCount() + ranges.size() * BlockRanges.RANGE_BYTES;
-    long latencyNanos = context.getNanos() - call.startNanos;
+    long latencyNanos = context.clock().getNanosSince(call.startNanos);
     boolean isFast = hedging.isFast(latencyNanos);
     boolean refundsHedge = isFast || blocks.getByteCount() == 0;
     if (ranges.size() > 0 && sourceLinks.add(call.link)) {
-      call.link.addReader();
+      call.link.getActivity().addReader();
     }
     inlineBlocks.add(blocks);
     call.hasRejectedBlocks |= !rejections.addAcceptedRanges(call.link.getServerId(), ranges);
@@ -254,6 +258,7 @@ final class BlockLocator implements LocateCall.Listener {
 
   @Override
   public void onFailure(LocateCall call, RpcException failure) {
+    call.charged = false;
     removeCall(call, true);
     recordFailure(call.link, failure);
     advanceSearch();
@@ -267,6 +272,7 @@ final class BlockLocator implements LocateCall.Listener {
       stopSearch();
       return;
     }
+    watch.removeIf(ServerLink::isReadable);
     if (history.getPendingCalls().stream().allMatch(this::isOverdue)) {
       boolean widened;
       do {
@@ -278,8 +284,8 @@ final class BlockLocator implements LocateCall.Listener {
   /** A server that is no holder rarely has the blocks, so its queue does not hold up the search. */
   private boolean isOverdue(LocateCall call) {
     return call.query.asksHolder
-        ? hedging.isOverdue(context.getNanos() - call.startNanos)
-        : !hedging.isFast(context.getNanos() - call.startNanos);
+        ? hedging.isOverdue(context.clock().getNanosSince(call.startNanos))
+        : !hedging.isFast(context.clock().getNanosSince(call.startNanos));
   }
 
   /** Sends requests, waits or ends the pass. Returns false if it only extended the search. */
@@ -290,7 +296,7 @@ final class BlockLocator implements LocateCall.Listener {
       targetsOutdated = false;
     }
     targets.removeIf(target -> target.isComplete(table));
-    SearchRound round = new SearchRound(servers, history, replicated && !searchesAllServers);
+    SearchRound round = new SearchRound(servers, history, watch, replicated && !searchesAllServers);
     targets.forEach(target -> round.addTarget(target, extraDepth));
     if (round.serverDown) {
       proof.recordInterruption();
@@ -302,15 +308,15 @@ final class BlockLocator implements LocateCall.Listener {
       startCalls(round);
       return true;
     }
-    if (round.serverWithoutSocket != null) {
-      awaitSocket(round.serverWithoutSocket);
+    if (round.connectingServer != null) {
+      awaitConnection(round.connectingServer);
       return true;
     }
-    if (round.connecting || (round.holderUnavailable && !round.holderDown && !delayed)) {
+    if (round.holderUnavailable && !round.holderDown && !delayed) {
       // If every holder is up and has a pending request, more requests would only add to the load.
       return true;
     }
-    servers.refreshClusterMap();
+    servers.getMaps().refresh();
     int memberCount = servers.getClusterMap().getMembers().size();
     int depthLimit = memberCount;
     boolean hasCorruptBlock = rejections.hasMissingCorruptBlock();
@@ -322,15 +328,18 @@ final class BlockLocator implements LocateCall.Listener {
     if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers && !suspectsLoss) {
       depthLimit = (int) Math.min(depthLimit, round.movedBlockDepth + intervalCount);
     }
+    if (!searchesAllServers && !context.budget().allows(Purpose.PROBE)) {
+      depthLimit = Math.min(depthLimit, SearchRound.REPAIR_DEPTH);
+    }
     if (extraDepth < depthLimit) {
       extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));
       return false;
     }
-    servers.replaceStaleMap(searchStartNanos);
+    servers.getMaps().replaceStaleMap(searchStartNanos);
     markDelayed();
     boolean passComplete = round.unavailableServer == null;
     LossProof.Verdict verdict =
-        !hasCorruptBlock && (passComplete || (extraDepth >= memberCount && history.allowsRetries()))
+        !hasCorruptBlock && extraDepth >= memberCount && (passComplete || history.allowsRetries())
             ? proof.evaluate(targets, passComplete)
             : LossProof.Verdict.BLOCKED;
     switch (verdict) {
@@ -377,26 +386,30 @@ final class BlockLocator implements LocateCall.Listener {
     }
     hasRefreshedFinalMap = true;
     fetchingFinalMap = true;
-    servers.fetchCurrentMap(
-        () -> {
-          fetchingFinalMap = false;
-          advanceSearch();
-        });
+    servers
+        .getMaps()
+        .fetchCurrentMap(
+            () -> {
+              fetchingFinalMap = false;
+              advanceSearch();
+            });
   }
 
-  /** A wider search would need more sockets. A search without retries has no other timeout. */
-  private void awaitSocket(ServerLink link) {
-    lastProblem = link.describeProblem();
-    markDelayed();
-    if (!history.allowsRetries()
-        && context.hasElapsed(searchStartNanos, context.settings().readTimeout())) {
-      listener.onFailed(new FaroException("cannot search " + handle + ": " + lastProblem));
+  /** Only the wait for a socket can be long. A search without retries has no other timeout. */
+  private void awaitConnection(ServerLink link) {
+    if (link.isProbeDeferred()) {
+      lastProblem = link.describeProblem();
+      markDelayed();
+      if (!history.allowsRetries()
+          && context.hasElapsed(searchStartNanos, context.settings().readTimeout())) {
+        listener.onFailed(new FaroException("cannot search " + handle + ": " + lastProblem));
+      }
     }
   }
 
   /** While a holder has a request, every other one is a hedge. */
   private void startCalls(SearchRound round) {
-    long nowNanos = context.getNanos();
+    long nowNanos = context.clock().getNanos();
     LocateCall original =
         history.getPendingCalls().stream()
             .filter(call -> call.query.asksHolder)
@@ -406,13 +419,21 @@ final class BlockLocator implements LocateCall.Listener {
     for (SearchRound.Query query : round.getQueries()) {
       LocateCall call =
           new LocateCall(
-              handle.getKey(), table, inlineBlocks, query, history.getEpoch(), nowNanos, this);
+              servers.getCalls(),
+              handle.getKey(),
+              table,
+              inlineBlocks,
+              query,
+              history.getEpoch(),
+              nowNanos,
+              this);
       if (original != null) {
         if (!hedging.tryStartHedge(inlineBytes, nowNanos - original.startNanos)) {
           return;
         }
         call.hedgeBytes = inlineBytes;
       }
+      call.charged = !query.asksHolder && context.budget().tryAcquire(Purpose.PROBE, 0);
       int serverId = query.link.getServerId();
       if (!query.memoryOnly) {
         history.recordDiskQuery(serverId);
@@ -424,6 +445,9 @@ final class BlockLocator implements LocateCall.Listener {
 
   private void removeCall(LocateCall call, boolean refundsHedge) {
     history.getPendingCalls().remove(call);
+    if (call.charged) {
+      context.budget().refund(Purpose.PROBE, 0);
+    }
     if (call.hedgeBytes >= 0 && refundsHedge) {
       hedging.recordWin(call.hedgeBytes);
     }
@@ -435,7 +459,7 @@ final class BlockLocator implements LocateCall.Listener {
   private void markOvertakenServers(LocateCall winner) {
     for (LocateCall call : history.getPendingCalls()) {
       if (call.query.memoryOnly && call.startNanos < winner.startNanos && isOverdue(call)) {
-        call.link.recordSlowRead();
+        call.link.getActivity().recordSlowRead();
       }
     }
   }
@@ -492,10 +516,12 @@ final class BlockLocator implements LocateCall.Listener {
     if (tickTimer != null) {
       tickTimer.cancel();
       tickTimer = null;
-      servers.removeObserver(serverObserver);
+      watch.close();
     }
-    history.getPendingCalls().forEach(LocateCall::cancel);
-    history.getPendingCalls().clear();
+    for (LocateCall call : List.copyOf(history.getPendingCalls())) {
+      call.cancel();
+      removeCall(call, false);
+    }
     inlineBlocks.stop();
     targets = null;
     extraDepth = 0;

@@ -2,6 +2,7 @@ package io.faro.client.internal.read;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.faro.client.ReadRequest;
+import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.core.Limits;
 import io.faro.core.ShuffleKey;
@@ -66,6 +67,10 @@ final class LocateCall {
   /** The bytes for which the hedging budget was charged, or -1 if the call is no hedge. */
   int hedgeBytes = -1;
 
+  /** Whether the recovery budget was charged for a probe. */
+  boolean charged;
+
+  private final ServerCalls calls;
   private final ShuffleKey shuffle;
   private final RangeTable table;
   private final InlineBlocks inlineBlocks;
@@ -79,6 +84,7 @@ final class LocateCall {
   private int reservedInlineBytes;
 
   LocateCall(
+      ServerCalls calls,
       ShuffleKey shuffle,
       RangeTable table,
       InlineBlocks inlineBlocks,
@@ -86,6 +92,7 @@ final class LocateCall {
       int epoch,
       long startNanos,
       Listener listener) {
+    this.calls = calls;
     this.shuffle = shuffle;
     this.table = table;
     this.inlineBlocks = inlineBlocks;
@@ -164,17 +171,17 @@ final class LocateCall {
   private void sendRequest(int index, LocateRequest request) {
     reserveInlineBytes(request.getMaxInlineBytes());
     cancelActions[index] =
-        link.getCalls()
-            .callCancellably(
-                Methods.LOCATE,
-                request,
-                reply -> decodePage(request, reply),
-                page -> page.blocks.release(),
-                page -> onPage(index, request, page),
-                failure -> {
-                  cancel();
-                  listener.onFailure(this, failure);
-                });
+        calls.callCancellably(
+            link,
+            Methods.LOCATE,
+            request,
+            reply -> decodePage(request, reply),
+            page -> page.blocks.release(),
+            page -> onPage(index, request, page),
+            failure -> {
+              cancel();
+              listener.onFailure(this, failure);
+            });
   }
 
   private void onPage(int index, LocateRequest request, Page page) {

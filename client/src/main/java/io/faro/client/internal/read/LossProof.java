@@ -70,7 +70,7 @@ final class LossProof {
   private boolean checking;
   private boolean outdated;
   private long formerMemberNanos;
-  private String problem = "";
+  private String problem = "not every server has been asked";
 
   /** {@code onChecked} runs when a verdict of {@link Verdict#CHECKING} has ended. */
   LossProof(ServerTable servers, ShuffleHandle handle, Runnable onChecked) {
@@ -158,17 +158,18 @@ final class LossProof {
       return probeFormerMembers(formerMembers);
     }
     if (!passComplete) {
-      return servers.isMapConfirmedSince(startNanos) && targets.stream().allMatch(this::isAbsent)
+      return servers.getMaps().isConfirmedSince(startNanos)
+              && targets.stream().allMatch(this::isAbsent)
           ? Verdict.LOST
           : Verdict.BLOCKED;
     }
     if (refreshedEpoch != passEpoch) {
       refreshedEpoch = passEpoch;
       checking = true;
-      servers.refreshClusterMapFromAll(this::endCheck);
+      servers.getMaps().refreshFromAll(this::endCheck);
       return Verdict.CHECKING;
     }
-    if (!servers.isMapConfirmedSince(creationNanos)) {
+    if (!servers.getMaps().isConfirmedSince(creationNanos)) {
       passInterrupted = true;
       problem = "no server has heard from a coordinator, so their cluster map may lack servers";
       return Verdict.BLOCKED;

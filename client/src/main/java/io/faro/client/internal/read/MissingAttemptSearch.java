@@ -72,7 +72,7 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
     if (timer == null && !result.isDone()) {
       EventLoop loop = servers.getContext().loop();
       timer = loop.schedule(timeout, locator::stopWaiting);
-      Duration prefetchDelay = timeout.minus(servers.getMapFetchTimeout());
+      Duration prefetchDelay = timeout.minus(servers.getMaps().getFetchTimeout());
       if (!prefetchDelay.isNegative()) {
         prefetchTimer = loop.schedule(prefetchDelay, locator::prefetchFinalMap);
       }

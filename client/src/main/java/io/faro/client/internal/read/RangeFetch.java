@@ -25,6 +25,7 @@ final class RangeFetch {
   final ServerLink link;
   final long startNanos;
 
+  private final ServerCalls calls;
   private final ShuffleKey shuffle;
   private final BlockRanges ranges;
   private final int maxBytes;
@@ -32,12 +33,14 @@ final class RangeFetch {
   private Runnable cancelAction = () -> {};
 
   RangeFetch(
+      ServerCalls calls,
       ServerLink link,
       ShuffleKey shuffle,
       BlockRanges ranges,
       int maxBytes,
       boolean failOnStall,
       long startNanos) {
+    this.calls = calls;
     this.link = link;
     this.shuffle = shuffle;
     this.ranges = ranges;
@@ -62,14 +65,14 @@ final class RangeFetch {
             .setExpectsCached(expectsCached)
             .build();
     cancelAction =
-        link.getCalls()
-            .callCancellably(
-                Methods.FETCH_RANGES,
-                request,
-                reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
-                ReceivedBlocks::release,
-                onSuccess,
-                onFailure);
+        calls.callCancellably(
+            link,
+            Methods.FETCH_RANGES,
+            request,
+            reply -> new ReceivedBlocks(shuffle, read, reply.payload()),
+            ReceivedBlocks::release,
+            onSuccess,
+            onFailure);
   }
 
   void cancel() {
@@ -83,16 +86,16 @@ final class RangeFetch {
             LOG.warn("Cannot report the corrupt block to {}: {}", link, failure.getMessage());
     findEntries(
         entries ->
-            link.getCalls()
-                .call(
-                    Methods.REPORT_CORRUPTION,
-                    CorruptionReport.newBuilder()
-                        .setApplicationId(shuffle.applicationId())
-                        .setShuffleId(shuffle.shuffleId())
-                        .setBlockIndex(entries)
-                        .build(),
-                    response -> {},
-                    onFailure),
+            calls.call(
+                link,
+                Methods.REPORT_CORRUPTION,
+                CorruptionReport.newBuilder()
+                    .setApplicationId(shuffle.applicationId())
+                    .setShuffleId(shuffle.shuffleId())
+                    .setBlockIndex(entries)
+                    .build(),
+                response -> {},
+                onFailure),
         onFailure);
   }
 
@@ -111,22 +114,21 @@ final class RangeFetch {
       Consumer<ByteString> onSuccess,
       Consumer<RpcException> onFailure) {
     cancelAction =
-        link.getCalls()
-            .callCancellably(
-                Methods.LOCATE,
-                request,
-                reply -> LocateCall.checkResponse(request, ServerCalls.discardPayload(reply)),
-                page -> {},
-                page -> {
-                  filter.addEntries(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
-                  if (filter.isComplete() || page.getNextCursor() == 0) {
-                    onSuccess.accept(UnsafeByteOperations.unsafeWrap(filter.getEntries().encode()));
-                  } else {
-                    LocateRequest next =
-                        request.toBuilder().setCursor(page.getNextCursor()).build();
-                    requestEntries(next, filter, onSuccess, onFailure);
-                  }
-                },
-                onFailure);
+        calls.callCancellably(
+            link,
+            Methods.LOCATE,
+            request,
+            reply -> LocateCall.checkResponse(request, ServerCalls.discardPayload(reply)),
+            page -> {},
+            page -> {
+              filter.addEntries(BlockIndex.decode(page.getBlockIndex().asReadOnlyByteBuffer()));
+              if (filter.isComplete() || page.getNextCursor() == 0) {
+                onSuccess.accept(UnsafeByteOperations.unsafeWrap(filter.getEntries().encode()));
+              } else {
+                LocateRequest next = request.toBuilder().setCursor(page.getNextCursor()).build();
+                requestEntries(next, filter, onSuccess, onFailure);
+              }
+            },
+            onFailure);
   }
 }

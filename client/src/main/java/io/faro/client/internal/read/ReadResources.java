@@ -1,22 +1,25 @@
 package io.faro.client.internal.read;
 
-import io.faro.client.ClientSettings;
+import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.HedgePolicy;
+import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What all reads of a client share: the hedging budgets, and the memory for blocks. Confined to the
- * client's loop, except for {@link #releaseMemory}.
+ * What all reads of a client share: the hedging policies, and the memory for blocks. Confined to
+ * the client's loop, except for {@link #releaseMemory}.
  */
 public final class ReadResources {
-  final HedgePolicy locateHedging = new HedgePolicy();
-  final HedgePolicy fetchHedging = new HedgePolicy();
+  final HedgePolicy locateHedging;
+  final HedgePolicy fetchHedging;
 
   private final long capacityBytes;
   private final AtomicLong reservedBytes = new AtomicLong();
 
-  public ReadResources(ClientSettings settings) {
-    this.capacityBytes = settings.totalReadBufferBytes();
+  public ReadResources(ClientContext context) {
+    this.locateHedging = new HedgePolicy(context.budget(), Purpose.READ_HEDGE);
+    this.fetchHedging = new HedgePolicy(context.budget(), Purpose.READ_HEDGE);
+    this.capacityBytes = context.settings().totalReadBufferBytes();
   }
 
   long getFreeBytes() {

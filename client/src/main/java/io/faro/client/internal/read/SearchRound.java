@@ -3,6 +3,7 @@ package io.faro.client.internal.read;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
+import io.faro.client.internal.connection.ServerWatch;
 import io.faro.core.Durability;
 import io.faro.core.Hashing;
 import io.faro.core.placement.CandidateDepths;
@@ -18,7 +19,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which servers a search asks next, and starts the probes that it needs.
+ * Decides which servers a search asks next, and watches the unavailable ones that it needs.
  *
  * <p>The holders of a target are the candidates that its writers used. They are asked in list order
  * for what they have in memory, and then for the rest in the order of their disk queues.
@@ -54,8 +55,8 @@ final class SearchRound {
             .thenComparingLong(DiskCandidate::tieBreaker);
   }
 
-  /** Whether a connection is opening that is worth a short wait. */
-  boolean connecting;
+  /** A server whose opening connection is worth the wait. */
+  @Nullable ServerLink connectingServer;
 
   /** A server within the searched depth that has not answered and cannot be asked now. */
   @Nullable ServerLink unavailableServer;
@@ -65,9 +66,6 @@ final class SearchRound {
 
   /** Whether such a holder is down, and not merely slow to answer. */
   boolean holderDown;
-
-  /** A server on which the search depends, and whose connection waits for a socket. */
-  @Nullable ServerLink serverWithoutSocket;
 
   /** Whether any server on which the search depends is known to be down. */
   boolean serverDown;
@@ -80,13 +78,16 @@ final class SearchRound {
 
   private final ServerTable servers;
   private final SearchHistory history;
+  private final ServerWatch watch;
   private final boolean prefersCached;
   private final Map<QueryKey, Query> queries = new LinkedHashMap<>();
 
   /** Without {@code prefersCached}, the first query of each server covers its disks too. */
-  SearchRound(ServerTable servers, SearchHistory history, boolean prefersCached) {
+  SearchRound(
+      ServerTable servers, SearchHistory history, ServerWatch watch, boolean prefersCached) {
     this.servers = servers;
     this.history = history;
+    this.watch = watch;
     this.prefersCached = prefersCached;
   }
 
@@ -102,8 +103,7 @@ final class SearchRound {
     CandidateList candidates = servers.getCandidates(target.placement);
     int hintedDepth = Math.min(target.getHintedDepth(), candidates.size());
     List<DiskCandidate> diskCandidates = new ArrayList<>();
-    boolean holderConnecting = false;
-    boolean holderWaitsForSocket = false;
+    ServerLink connectingHolder = null;
     ServerLink downHolder = null;
     for (int index = 0; index < hintedDepth; index++) {
       boolean isHolder = index < target.holderCount;
@@ -117,23 +117,17 @@ final class SearchRound {
       }
       if (isAvailable(link)) {
         SearchHistory.UncachedAnswer answer = history.findUncachedAnswer(target, link);
-        if (prefersCached && isHolder && answer == null && !link.isSlowForReads()) {
+        if (prefersCached && isHolder && answer == null && !link.getActivity().isSlowForReads()) {
           addQuery(link, target, true, !history.hasResponded(target, link));
           return;
         }
         diskCandidates.add(newDiskCandidate(target, link, answer));
       } else if (link.isConnecting(ServerLink.CONNECT_WAIT)) {
-        connecting = true;
+        connectingServer = link;
         return;
       } else {
-        holderConnecting |= link.isConnecting(HOLDER_CONNECT_WAIT);
+        connectingHolder = link.isConnecting(HOLDER_CONNECT_WAIT) ? link : connectingHolder;
         boolean needed = recordUnavailable(target, link);
-        if (link.waitsForSocket()) {
-          holderWaitsForSocket = true;
-          if (index + 1 >= GroupPlacement.PRIMARY_CANDIDATE_COUNT) {
-            break;
-          }
-        }
         holderUnavailable |= needed;
         holderDown |= needed && !link.isReadable();
         if (downHolder == null && isHolder && needed && !link.isReadable()) {
@@ -141,13 +135,13 @@ final class SearchRound {
         }
       }
     }
-    if (holderConnecting) {
-      connecting = true;
+    if (connectingHolder != null) {
+      connectingServer = connectingHolder;
     } else if (!diskCandidates.isEmpty()) {
       ServerLink link = Collections.min(diskCandidates, DiskCandidate.ORDER).link;
       boolean isHolder = target.listHolders(servers).contains(link);
       addQuery(link, target, false, isHolder && !history.hasResponded(target, link));
-    } else if (!holderWaitsForSocket) {
+    } else {
       if (extraDepth > 0) {
         movedBlockDepth = Math.max(movedBlockDepth, countPossibleHolders(candidates) - hintedDepth);
       }
@@ -196,7 +190,7 @@ final class SearchRound {
         if (isAvailable(link)) {
           addQuery(link, target, false, false);
         } else if (link.isConnecting(ServerLink.CONNECT_WAIT)) {
-          connecting = true;
+          connectingServer = link;
         } else {
           recordUnavailable(target, link);
         }
@@ -211,7 +205,8 @@ final class SearchRound {
   /** The disks of a draining server are busy with its flush. Equal servers share the reads. */
   private DiskCandidate newDiskCandidate(
       SearchTarget target, ServerLink link, SearchHistory.@Nullable UncachedAnswer answer) {
-    boolean suspected = link.isSlowForReads() || history.hasFailed(link.getServerId());
+    boolean suspected =
+        link.getActivity().isSlowForReads() || history.hasFailed(link.getServerId());
     return new DiskCandidate(
         link,
         (suspected ? 2 : 0) + (link.isWritable() ? 0 : 1),
@@ -225,12 +220,12 @@ final class SearchRound {
    */
   private boolean recordUnavailable(SearchTarget target, ServerLink link) {
     if (history.hasResponded(target, link)
-        && !link.lacksSocket()
+        && link.getState() != ServerLink.State.CONNECTING
         && !history.hasPendingCall(link)) {
       return false;
     }
     unavailableServer = unavailableServer == null ? link : unavailableServer;
-    serverWithoutSocket = link.waitsForSocket() ? link : serverWithoutSocket;
+    connectingServer = link.isProbeDeferred() ? link : connectingServer;
     serverDown |= link.getState() == ServerLink.State.DOWN;
     probing |=
         history.allowsRetry(link)
@@ -242,7 +237,7 @@ final class SearchRound {
 
   private boolean isAvailable(ServerLink link) {
     if (!link.isReadable()) {
-      link.probeIfDue();
+      watch.add(link);
     }
     return link.isReadable() && !history.isSuspended(link);
   }

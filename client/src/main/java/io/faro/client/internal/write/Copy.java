@@ -39,8 +39,13 @@ final class Copy {
   /** The connection that carried the push, which stands for the server's incarnation. */
   @Nullable RpcConnection connection;
 
+  // On the active clock.
   long sendNanos;
   long acknowledgementNanos;
+
+  /** In real time, during which a server may fail and be repaired. */
+  long realAcknowledgementNanos;
+
   boolean sentForForwarding;
   int sentTopologyHash;
 
@@ -78,13 +83,13 @@ final class Copy {
    * repair. It must also know the other server.
    */
   boolean isConfirmedFor(Copy other) {
-    return link.getLastAliveNanos() >= other.getEarliestConfirmationNanos()
+    return link.getActivity().getLastAliveNanos() >= other.getEarliestConfirmationNanos()
         && (other.state != State.ACKNOWLEDGED || !lacksHolder(other));
   }
 
   /** Returns the earliest sign of life of another server that counts with this acknowledgement. */
   long getEarliestConfirmationNanos() {
-    return acknowledgementNanos - ServerLink.PING_INTERVAL.toNanos();
+    return realAcknowledgementNanos - ServerLink.PING_INTERVAL.toNanos();
   }
 
   /**

@@ -1,6 +1,9 @@
 package io.faro.client.internal.write;
 
+import java.util.Collections;
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.CandidateList;
+import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerWatch;
 import java.time.Duration;
@@ -15,9 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Selects the candidates for further copies of one slice. It adds every server that it considers to
  * the slice's watch, so that the slice hears when a better choice exists.
  *
- * <p>Servers often go silent together, as in a rack that loses power. So after a timeout, which
- * sets {@code requiresAnswer}, only servers that have just answered get a copy, and no second
- * timeout is awaited.
+ * <p>Servers often go silent together, as in a rack that loses power. So after a timeout, only
+ * servers that have just answered get a copy, and no second timeout is awaited.
  */
 final class CopySelector {
   static final int NONE = -1;
@@ -26,7 +28,7 @@ final class CopySelector {
   private final Function<ServerLink, PushQueue> queues;
   private final ServerWatch watch;
   private final boolean allowsSameRack;
-  private final boolean requiresAnswer;
+  private final FailureDetector detector;
   private final boolean hasDiskAcknowledgement;
   private final List<ServerLink> claimedLinks = new ArrayList<>(3);
   private @Nullable ServerLink failedLink;
@@ -40,12 +42,12 @@ final class CopySelector {
       ServerWatch watch,
       List<Copy> copies,
       boolean allowsSameRack,
-      boolean requiresAnswer) {
+      FailureDetector detector) {
     this.candidates = candidates;
     this.queues = queues;
     this.watch = watch;
     this.allowsSameRack = allowsSameRack;
-    this.requiresAnswer = requiresAnswer;
+    this.detector = detector;
     this.hasDiskAcknowledgement = Copies.hasDiskAcknowledgement(copies);
     copies.forEach(copy -> claimedLinks.add(copy.link));
   }
@@ -80,7 +82,10 @@ final class CopySelector {
   private int claimBestCandidate(boolean awaitsRechecks) {
     int primaryCount = candidates.getPrimaryCount();
     IntPredicate isUndecided =
-        index -> isAwaited(index) || (awaitsRechecks && getLink(index).isRechecking());
+        index ->
+            isAwaited(index)
+                || getLink(index).isProbeDeferred()
+                || (awaitsRechecks && getLink(index).isRechecking());
     int index =
         claimFirst(primaryCount, acceptsCopy(Delay.NONE).or(isConnecting(ServerLink.CONNECT_WAIT)));
     if (index == NONE) {
@@ -90,7 +95,8 @@ final class CopySelector {
       index = claimFirst(primaryCount, isUndecided);
     }
     IntPredicate isOpening =
-        other -> isUnconfirmed(other) && !getLink(other).isSuspected(ServerLink.PING_INTERVAL);
+        other ->
+            isUnconfirmed(other) && !detector.isSuspected(getLink(other), ServerLink.PING_INTERVAL);
     if (index == NONE) {
       index =
           claimFirst(
@@ -122,9 +128,11 @@ final class CopySelector {
   /**
    * Returns the index of a candidate that is not {@code excluded}, and would at once take a copy
    * that has {@code delay}; or {@link #NONE}. An opening connection keeps its turn, so that the
-   * slices of a group select the same spares.
+   * slices of a group select the same spares. The candidate must have answered within the slice's
+   * {@code age}, because it may have failed together with the late server.
    */
-  int claimReplacement(Delay delay, Predicate<ServerLink> excluded) {
+  int claimReplacement(Delay delay, Duration age, Predicate<ServerLink> excluded) {
+    Duration maxQuietTime = Collections.max(List.of(age, ServerLink.PING_INTERVAL));
     int claimedIndex =
         claimFirst(
             delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
@@ -133,10 +141,11 @@ final class CopySelector {
                 .and(index -> !excluded.test(getLink(index)))
                 .and(index -> !getQueue(index).isCongested())
                 .and(this::checkResponsive)
+                .and(index -> !getLink(index).getActivity().isQuietFor(maxQuietTime))
                 .or(isConnecting(ServerLink.CONNECT_WAIT)));
     if (claimedIndex == NONE && delay == Delay.OVERDUE && skippedIsolated && !allowsIsolated) {
       allowsIsolated = true;
-      return claimReplacement(delay, excluded);
+      return claimReplacement(delay, age, excluded);
     }
     return claimedIndex != NONE && isReady(claimedIndex) ? claimedIndex : NONE;
   }
@@ -177,12 +186,13 @@ final class CopySelector {
 
   private boolean isAwaited(int index) {
     return isUnconfirmed(index)
-        && !(needsAnswer(index) && getLink(index).isSuspected(ServerLink.RESPONSIVE_PERIOD));
+        && !(needsAnswer(index)
+            && detector.isSuspected(getLink(index), ServerLink.RESPONSIVE_PERIOD));
   }
 
   /** An idle connection to a failed rack stays open, so it is no sign of life. */
   private boolean needsAnswer(int index) {
-    return requiresAnswer || getLink(index).isInFailingRack();
+    return detector.hasRecentTimeout() || detector.isInFailingRack(getLink(index));
   }
 
   /** In a busy fleet, the server that shows no delay is often one that is unreachable. */

@@ -1,5 +1,6 @@
 package io.faro.client.internal.write;
 
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;

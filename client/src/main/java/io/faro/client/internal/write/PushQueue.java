@@ -1,8 +1,9 @@
 package io.faro.client.internal.write;
 
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
-import io.faro.client.internal.connection.LateServers;
+import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.write.PushSender.Push;
@@ -148,22 +149,22 @@ final class PushQueue {
    * overdue, so that an overloaded fleet does not scatter its groups.
    */
   Delay getDelay() {
-    Delay delay = getPushDelay();
+    Delay delay = getPushDelay().max(link.getActivity().getRecentPushDelay());
     if (creditRequestNanos != 0) {
       Delay creditDelay = sender.classifyCreditDelay(creditRequestNanos);
-      delay = max(delay, creditDelay == Delay.OVERDUE && !redirected ? Delay.LATE : creditDelay);
+      delay = delay.max(creditDelay == Delay.OVERDUE && !redirected ? Delay.LATE : creditDelay);
     }
     boolean remembered =
         delayedConnection == link.getConnection()
-            && !context.hasElapsed(rememberedDelayNanos, LateServers.MEMORY);
-    return remembered ? max(delay, rememberedDelay) : delay;
+            && !context.hasElapsed(rememberedDelayNanos, FailureDetector.MEMORY);
+    return remembered ? delay.max(rememberedDelay) : delay;
   }
 
   /** Keeps later slices away from a server whose late push was replaced by another server's. */
   void recordBypass() {
     Delay delay = getPushDelay();
     if (delay != Delay.NONE) {
-      rememberDelay(delay);
+      link.getActivity().recordSlowPush(delay);
     }
   }
 
@@ -222,9 +223,12 @@ final class PushQueue {
         Math.max(
             queuedCopies.first().slice.getByteCount(),
             (int) Math.min(queuedBytes, sender.getMaxSliceBytes()));
-    creditRequestNanos = context.getNanos();
-    link.getCalls()
+    creditRequestNanos = context.clock().getNanos();
+    sender
+        .getServers()
+        .getCalls()
         .callWithoutTimeout(
+            link,
             Methods.ACQUIRE_CREDIT,
             CreditRequest.newBuilder()
                 .setApplicationId(sender.getServers().getApplicationId())
@@ -251,8 +255,11 @@ final class PushQueue {
   private void useCredit(long creditId, int byteCount) {
     List<Copy> batch = link.isWritable() ? takeBatch(byteCount) : List.of();
     if (batch.isEmpty()) {
-      link.getCalls()
+      sender
+          .getServers()
+          .getCalls()
           .call(
+              link,
               Methods.PUSH,
               newRequest(creditId).build(),
               response -> setGrant(0, response.getCongested()),
@@ -282,8 +289,11 @@ final class PushQueue {
     Push push = sender.startPush(payload.readableBytes(), request.getSync());
     pushes.add(push);
     context.metrics().add(ClientMetrics.Counter.PUSHED_BYTES, push.byteCount);
-    link.getCalls()
+    sender
+        .getServers()
+        .getCalls()
         .call(
+            link,
             Methods.PUSH,
             request.build(),
             payload,
@@ -313,7 +323,7 @@ final class PushQueue {
     acknowledgementNanos = context.getNanos();
     setGrant(response.getGrantBytes(), response.getCongested());
     if (response.getMapVersion() > sender.getServers().getClusterMap().getVersion()) {
-      sender.getServers().refreshClusterMap();
+      sender.getServers().getMaps().refresh();
     }
     for (int index : response.getDeletedSliceIndexesList()) {
       batch.get(index).slice.failAttempt(new WriteFailure("the shuffle was deleted", false));
@@ -362,9 +372,5 @@ final class PushQueue {
     }
     batch.forEach(this::remove);
     return batch;
-  }
-
-  private static Delay max(Delay first, Delay second) {
-    return first.isAtMost(second) ? second : first;
   }
 }

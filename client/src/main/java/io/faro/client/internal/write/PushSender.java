@@ -1,5 +1,6 @@
 package io.faro.client.internal.write;
 
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.HedgePolicy;
 import io.faro.client.internal.connection.ServerLink;
@@ -10,13 +11,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
 
 /**
  * Owns an application's {@link PushQueue}s, and sends from them within the {@link SendLimit}:
- * redirected slices first, then the oldest. Confined to the client's loop.
+ * redirected slices first, then the oldest. Its times are those of the active clock. Confined to
+ * the client's loop.
  */
 final class PushSender {
   /** A group commit may take 0.5 s, so the latency of a disk acknowledgement is divided by this. */
@@ -24,7 +27,7 @@ final class PushSender {
 
   /** At least 1.5 s, as for a silent server, which leaves time to meet the redirect's 5 s. */
   private static final long OVERDUE_FACTOR =
-      RpcConnection.SILENCE_TIMEOUT.dividedBy(HedgePolicy.DEFAULT_MIN_DELAY);
+      RpcConnection.SILENCE_TIMEOUT.dividedBy(HedgePolicy.MIN_DELAY);
 
   /** While many servers are late, a hedge waits 3 s, because it would mostly add to the load. */
   private static final int COMMON_DELAY_FACTOR = 6;
@@ -58,7 +61,7 @@ final class PushSender {
   private final ClientContext context;
   private final int maxSliceBytes;
   private final SendLimit limit;
-  private final HedgePolicy hedgePolicy = new HedgePolicy();
+  private final HedgePolicy hedgePolicy;
   private final Map<QueueKey, PushQueue> queues = new HashMap<>();
   private final Set<PushQueue> waitingQueues = new LinkedHashSet<>();
 
@@ -72,6 +75,7 @@ final class PushSender {
   PushSender(ServerTable servers) {
     this.servers = servers;
     this.context = servers.getContext();
+    this.hedgePolicy = context.pushHedging();
     this.maxSliceBytes = Math.min(MAX_SLICE_BYTES, context.settings().maxPushBytes() / 2);
     this.limit = new SendLimit(maxSliceBytes);
   }
@@ -105,20 +109,18 @@ final class PushSender {
 
   /** Classifies a wait for a credit, which says nothing about this client or its link. */
   Delay classifyCreditDelay(long startNanos) {
-    return classifyAge(context.getNanos() - startNanos);
+    return classifyAge(context.clock().getNanos() - startNanos);
   }
 
-  /** Returns whether the client or the whole fleet is slow, and not single servers. */
+  /** Returns whether the network or the whole fleet is slow, and not single servers. */
   boolean isDelayCommon() {
-    return context
-        .lateServers()
-        .isCommon(servers.getClusterMap().getMembers().size(), context.getNanos());
+    return context.detector().isDelayCommon(servers.getClusterMap().getMembers().size(), List.of());
   }
 
   /** Records the server of the sent {@code copy} if it is late, and not waiting for a peer. */
   void checkLateness(Copy copy) {
     if (isLate(copy)) {
-      context.lateServers().recordLatePush(copy.link, context.getNanos());
+      context.detector().recordLatePush(copy.link);
     }
   }
 
@@ -126,7 +128,7 @@ final class PushSender {
   void checkAnswerLateness(Copy copy) {
     checkLateness(copy);
     if (isLate(copy) && !copy.sync) {
-      context.lateServers().recordLateAnswer(copy.link, context.getNanos());
+      context.detector().recordLateAnswer(copy.link);
     }
   }
 
@@ -151,7 +153,7 @@ final class PushSender {
 
   Push startPush(int byteCount, boolean sync) {
     countedBytes += byteCount;
-    Push push = new Push(byteCount, sync, context.getNanos(), countedBytes);
+    Push push = new Push(byteCount, sync, context.clock().getNanos(), countedBytes);
     countedPushes.add(push);
     return push;
   }
@@ -211,6 +213,6 @@ final class PushSender {
   }
 
   private long computeAgeNanos(long startNanos, boolean sync) {
-    return (context.getNanos() - startNanos) / (sync ? SYNC_LATENCY_DIVISOR : 1);
+    return (context.clock().getNanos() - startNanos) / (sync ? SYNC_LATENCY_DIVISOR : 1);
   }
 }

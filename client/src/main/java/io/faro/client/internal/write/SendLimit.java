@@ -10,7 +10,7 @@ import java.time.Duration;
  */
 final class SendLimit {
   /** Half the age at which a push is hedged. */
-  static final Duration TARGET_LATENCY = HedgePolicy.DEFAULT_MIN_DELAY.dividedBy(2);
+  static final Duration TARGET_LATENCY = HedgePolicy.MIN_DELAY.dividedBy(2);
 
   /** The minimum is 32 KiB by default, which takes 0.1 s at the slowest link that was measured. */
   private static final int MIN_LIMIT_DIVISOR = 8;

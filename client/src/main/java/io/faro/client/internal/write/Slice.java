@@ -1,12 +1,14 @@
 package io.faro.client.internal.write;
 
+import java.time.Duration;
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.Replication;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
-import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.ServerWatch;
 import io.faro.client.internal.write.Copy.State;
 import io.faro.core.Durability;
@@ -89,7 +91,7 @@ final class Slice {
     this.blocks = source.takeBlocks(maxBytes);
     this.byteCount = blocks.readableBytes();
     this.sequence = sender.takeSequence();
-    this.startNanos = context.getNanos();
+    this.startNanos = context.clock().getNanos();
     this.waitStartNanos = startNanos;
     this.lostServer = group.tryTakeRedirectBytes(byteCount);
     this.progressNanos = Math.max(source.submitNanos, group.getProgressNanos());
@@ -133,7 +135,7 @@ final class Slice {
   ByteBuf startSending(Copy copy, @Nullable RpcConnection connection, boolean usesCredit) {
     copy.state = State.SENT;
     copy.connection = connection;
-    copy.sendNanos = context.getNanos();
+    copy.sendNanos = context.clock().getNanos();
     copy.sentForForwarding = copy.forwardedCopy != null;
     copy.sentTopologyHash = topologyHash;
     copy.namedHolders = Copies.listHolders(copies);
@@ -177,7 +179,8 @@ final class Slice {
             && ++corruptPushCount >= MAX_CORRUPT_PUSHES)) {
       failAttempt(WriteFailure.ofRefusal(copy.link, failure));
     } else {
-      recordLostServer(copy.link, copy.state == State.SENT ? copy.sendNanos : context.getNanos());
+      recordLostServer(
+          copy.link, copy.state == State.SENT ? copy.sendNanos : context.clock().getNanos());
       advance();
     }
   }
@@ -201,10 +204,6 @@ final class Slice {
       return;
     }
     Copies.probeUnconfirmed(copies);
-    if (context.sockets().hasShortage()) {
-      // The selection below watches again those that the slice still needs.
-      watch.removeIf(link -> !hasUsed(link, false));
-    }
     if (countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
       addMissingCopies();
     }
@@ -215,7 +214,7 @@ final class Slice {
         return;
       }
     }
-    if (context.hasElapsed(startNanos, ServerLink.CONNECT_WAIT) || copies.isEmpty()) {
+    if (context.clock().hasElapsed(startNanos, ServerLink.CONNECT_WAIT) || copies.isEmpty()) {
       replaceLateCopies();
       watchSparesIfSilent();
       // The groups that wait for a late server may have another.
@@ -239,9 +238,11 @@ final class Slice {
     }
     List<Holder> holders = Copies.listHolders(copies);
     copy.namingHolders = true;
-    copy.link
+    sender
+        .getServers()
         .getCalls()
         .call(
+            copy.link,
             Methods.RECORD_HOLDERS,
             RecordHoldersRequest.newBuilder()
                 .setApplicationId(sender.getServers().getApplicationId())
@@ -262,15 +263,15 @@ final class Slice {
       if (copy.isLost()) {
         copies.remove(index);
         copy.queue.remove(copy);
-        recordLostServer(copy.link, context.getNanos());
+        recordLostServer(copy.link, context.clock().getNanos());
       } else if (copy.state == State.ACKNOWLEDGED && copy.link.hasFailed()) {
         // The acknowledgement ends with the connection, unless the slice is saved before.
-        recordLostServer(copy.link, context.getNanos());
+        recordLostServer(copy.link, context.clock().getNanos());
       }
     }
     for (PushQueue queue : bypassedQueues) {
       if (queue.getLink().hasFailed()) {
-        recordLostServer(queue.getLink(), context.getNanos());
+        recordLostServer(queue.getLink(), context.clock().getNanos());
       }
     }
   }
@@ -317,12 +318,12 @@ final class Slice {
     consideredCount = selector.getConsideredCount();
     if (copies.isEmpty() && consideredCount == candidates.size()) {
       // Servers may have joined since the map of the handle.
-      sender.getServers().refreshClusterMap();
-      sender.getServers().replaceStaleMap(startNanos);
+      sender.getServers().getMaps().refresh();
+      sender.getServers().getMaps().replaceStaleMap(progressNanos);
     }
     ServerLink failedLink = selector.getFailedLink();
     if (failedLink != null && countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
-      recordLostServer(failedLink, context.getNanos());
+      recordLostServer(failedLink, context.clock().getNanos());
     }
   }
 
@@ -342,10 +343,9 @@ final class Slice {
     return true;
   }
 
-  /** After two ping intervals, the watch has renewed all evidence, unless it lacks sockets. */
+  /** After two ping intervals, the watch has renewed all evidence. */
   private boolean awaitsRechecks() {
-    return !context.hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT)
-        || context.sockets().hasShortage();
+    return !context.clock().hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
   }
 
   /** Moves each late copy that is still queued, and hedges the others. */
@@ -387,7 +387,7 @@ final class Slice {
       copy.forwardedCopy = null;
     }
     Delay delay;
-    if (copy.state == State.ACKNOWLEDGED && sender.getServers().areAnswersLate()) {
+    if (copy.state == State.ACKNOWLEDGED && context.detector().areAnswersLate()) {
       // Only the confirmation is missing, which a spare would need as well.
       delay = Delay.LATE;
     } else if (copy.state != State.QUEUED) {
@@ -405,7 +405,7 @@ final class Slice {
     }
     int index =
         newSelector(copies.stream().filter(this::isTimely).toList(), copy.sync)
-            .claimReplacement(delay, link -> hasUsed(link, copy.state == State.QUEUED));
+            .claimReplacement(delay, Duration.ofNanos(context.clock().getNanosSince(startNanos)), link -> hasUsed(link, copy.state == State.QUEUED));
     if (index == CopySelector.NONE) {
       return;
     }
@@ -416,7 +416,7 @@ final class Slice {
         bypassedQueues.add(copy.queue);
       }
     } else if (sender.tryStartHedge(copy)) {
-      wait.recordRedirect(copy.link, copy.sendNanos);
+      recordRedirect(copy.link, copy.sendNanos);
     } else {
       return;
     }
@@ -437,29 +437,29 @@ final class Slice {
    * the servers that are merely slow, and cause further timeouts.
    */
   private void watchSparesIfSilent() {
-    if (context.sockets().hasShortage()) {
+    if (!context.allowsSpeculation()) {
       return;
     }
-    ServerTable servers = sender.getServers();
+    FailureDetector detector = context.detector();
     int depth = 0;
     if (countMissingCopies() > 0
-        && (servers.hasRecentTimeout() || servers.areAnswersLate())
-        && watch.hasServer(link -> link.isSuspected(ServerLink.PING_INTERVAL))) {
+        && (detector.hasRecentTimeout() || detector.areAnswersLate())
+        && watch.hasServer(link -> detector.isSuspected(link, ServerLink.PING_INTERVAL))) {
       int spareLimit = candidates.getSpareLimit();
       depth =
           consideredCount <= spareLimit
               ? spareLimit
               : Math.min(candidates.size(), consideredCount * spareLimit);
-    } else if (context.hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
+    } else if (context.clock().hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
         && watch.hasServer(link -> link.isWritable() && !link.isResponsive())) {
-      if (servers.areAnswersLate() || sender.isDelayCommon()) {
+      if (detector.areAnswersLate() || sender.isDelayCommon()) {
         watchFallbackPairs();
       } else {
         depth = candidates.getSpareLimit();
       }
     }
     for (int index = 0; index < depth; index++) {
-      if (candidates.getLink(index).isSilenceSignificant()) {
+      if (detector.isSilenceSignificant(candidates.getLink(index))) {
         watch.add(candidates.getLink(index));
       }
     }
@@ -498,7 +498,8 @@ final class Slice {
   private void scheduleTimer() {
     if (timer == null) {
       boolean awaitsConnection =
-          countMissingCopies() > 0 && !context.hasElapsed(startNanos, ServerLink.PING_INTERVAL);
+          countMissingCopies() > 0
+              && !context.clock().hasElapsed(startNanos, ServerLink.PING_INTERVAL);
       timer =
           context
               .loop()
@@ -519,7 +520,7 @@ final class Slice {
         watch,
         keptCopies,
         sync || Copies.hasSyncCopy(keptCopies),
-        sender.getServers().hasRecentTimeout());
+        context.detector());
   }
 
   /**
@@ -567,7 +568,8 @@ final class Slice {
 
   private void recordAcknowledgement(Copy copy) {
     copy.state = State.ACKNOWLEDGED;
-    copy.acknowledgementNanos = copy.link.getLastResponseNanos();
+    copy.acknowledgementNanos = context.clock().getNanos();
+    copy.realAcknowledgementNanos = context.getNanos();
     wait.recordAcknowledgement(copy.link);
     PushQueue queue = sender.getQueue(copy.link, false);
     if (chargedQueues.remove(queue)) {
@@ -583,7 +585,7 @@ final class Slice {
   }
 
   private void recordLostServer(ServerLink link, long sinceNanos) {
-    wait.recordRedirect(link, sinceNanos);
+    recordRedirect(link, sinceNanos);
     if (!lostServer) {
       lostServer = true;
       waitStartNanos = sinceNanos;
@@ -595,6 +597,11 @@ final class Slice {
         }
       }
     }
+  }
+
+  /** The statistics are in real time. */
+  private void recordRedirect(ServerLink link, long sinceNanos) {
+    wait.recordRedirect(link, context.getNanos() - context.clock().getNanosSince(sinceNanos));
   }
 
   private void finishSaved() {

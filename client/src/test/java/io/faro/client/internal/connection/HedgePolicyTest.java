@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class HedgePolicyTest {
   private static final int REQUEST_BYTES = 1 << 20;
 
-  private final HedgePolicy policy = new HedgePolicy();
+  private final HedgePolicy policy =
+      new HedgePolicy(new RecoveryBudget(), RecoveryBudget.Purpose.READ_HEDGE);
 
   @Test
   void waitsForHalfASecondOrThreeMedianLatencies() {

@@ -1,0 +1,117 @@
+package io.faro.client.internal.connection;
+
+import io.faro.core.Address;
+import io.faro.core.placement.Member;
+import io.faro.transport.rpc.RpcConnection;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what a server's silence means, from what all applications of a client have recently seen:
+ * a failure of the server or of its rack, or a slow network or fleet. Its {@link ActiveClock}
+ * excludes the client's own delays. Confined to the client's loop.
+ */
+public final class FailureDetector {
+  /** A server that stays slow then delays a writer by one hedge delay in 20. */
+  public static final Duration MEMORY = Duration.ofSeconds(10);
+
+  /** A wave and a slow rack may each take 5% of the servers. */
+  private static final int FLEET_DIVISOR = 10;
+
+  private final ActiveClock clock;
+
+  /** In the order of the latest record. */
+  private final Map<Address, Long> latePushNanosByAddress = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Map<Integer, Long> timeoutNanosByRackHash = new HashMap<>();
+  private long timeoutNanos;
+  private @Nullable Address lateAnswerAddress;
+  private long lateAnswerNanos;
+
+  /** The last late answer of a server other than {@link #lateAnswerAddress}. */
+  private long otherLateAnswerNanos;
+
+  FailureDetector(ActiveClock clock) {
+    this.clock = clock;
+  }
+
+  public void recordLatePush(ServerLink link) {
+    latePushNanosByAddress.put(link.getMember().address(), clock.getNanos());
+  }
+
+  /** Records an answer that came so late that its server could have been taken for silent. */
+  public void recordLateAnswer(ServerLink link) {
+    if (!link.getMember().address().equals(lateAnswerAddress)) {
+      lateAnswerAddress = link.getMember().address();
+      otherLateAnswerNanos = lateAnswerNanos;
+    }
+    lateAnswerNanos = clock.getNanos();
+  }
+
+  /** Records that a server has failed by silence, and not by a refusal or a planned restart. */
+  void recordTimeout(Member member) {
+    timeoutNanos = clock.getNanos();
+    timeoutNanosByRackHash.put(member.rackHash(), timeoutNanos);
+  }
+
+  /** Returns whether a server has recently timed out, unless a general delay explains that. */
+  public boolean hasRecentTimeout() {
+    return !clock.hasElapsed(timeoutNanos, MEMORY) && !areAnswersLate();
+  }
+
+  /**
+   * Returns whether a server has just answered late, and another one recently. Only a timeout then
+   * shows a failure. Unlike late pushes, late answers do not result from a rack's loss.
+   */
+  public boolean areAnswersLate() {
+    return !clock.hasElapsed(lateAnswerNanos, RpcConnection.SILENCE_TIMEOUT)
+        && !clock.hasElapsed(otherLateAnswerNanos, MEMORY);
+  }
+
+  /** Returns whether a server of the same rack has recently timed out. */
+  public boolean isInFailingRack(ServerLink link) {
+    int rackHash = link.getMember().rackHash();
+    return rackHash != 0
+        && !clock.hasElapsed(timeoutNanosByRackHash.getOrDefault(rackHash, 0L), MEMORY);
+  }
+
+  /** Returns whether a short silence of the server would be a sign of its failure. */
+  public boolean isSilenceSignificant(ServerLink link) {
+    return !areAnswersLate() || isInFailingRack(link);
+  }
+
+  /**
+   * Returns whether no failure is known, but a probe has been unanswered for {@code minAge} while
+   * no general delay explains that.
+   */
+  public boolean isSuspected(ServerLink link, Duration minAge) {
+    return !link.hasFailed()
+        && !link.isResponsive()
+        && link.isProbePending(minAge)
+        && isSilenceSignificant(link);
+  }
+
+  /**
+   * Returns whether pushes are late at more of {@code serverCount} servers than both copies of a
+   * slice, or a wave, explain. The {@code excluded} servers do not count.
+   */
+  public boolean isDelayCommon(int serverCount, List<Member> excluded) {
+    if (latePushNanosByAddress.isEmpty()) {
+      return false;
+    }
+    Iterator<Long> lateNanos = latePushNanosByAddress.values().iterator();
+    while (lateNanos.hasNext() && clock.hasElapsed(lateNanos.next(), MEMORY)) {
+      lateNanos.remove();
+    }
+    int lateCount = latePushNanosByAddress.size();
+    for (Member member : excluded) {
+      lateCount -= latePushNanosByAddress.containsKey(member.address()) ? 1 : 0;
+    }
+    return lateCount > Math.max(2, serverCount / FLEET_DIVISOR);
+  }
+}

@@ -1,0 +1,108 @@
+package io.faro.client.internal.connection;
+
+import java.time.Duration;
+
+/** What the calls of all applications have shown of one server. Confined to the client's loop. */
+public final class LinkActivity {
+  private final ClientContext context;
+  private int pendingCallCount;
+  private int readerCount;
+  private Delay pushDelay = Delay.NONE;
+
+  // On the active clock.
+  private long responseNanos;
+  private long slowReadNanos;
+  private long slowPushNanos;
+
+  // In real time.
+  private long aliveNanos;
+  private long pingNanos;
+  private long queueProgressNanos;
+
+  LinkActivity(ClientContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Returns the latest real time at which the server is known to have been alive. That is the start
+   * of a request, because its response may have waited in the network or in this process.
+   */
+  public long getLastAliveNanos() {
+    return aliveNanos;
+  }
+
+  /** Makes readers prefer other servers for a while. */
+  public void recordSlowRead() {
+    slowReadNanos = context.clock().getNanos();
+  }
+
+  public boolean isSlowForReads() {
+    return !context.clock().hasElapsed(slowReadNanos, FailureDetector.MEMORY);
+  }
+
+  /** Makes writers prefer other servers for a while, or until the server reconnects. */
+  public void recordSlowPush(Delay delay) {
+    pushDelay = delay;
+    slowPushNanos = context.clock().getNanos();
+  }
+
+  public Delay getRecentPushDelay() {
+    return pushDelay == Delay.NONE || context.clock().hasElapsed(slowPushNanos, FailureDetector.MEMORY)
+        ? Delay.NONE
+        : pushDelay;
+  }
+
+  /** Keeps the connection from being closed as idle, until {@link #removeReader}. */
+  public void addReader() {
+    readerCount++;
+  }
+
+  public void removeReader() {
+    readerCount--;
+  }
+
+  long getQuietNanos() {
+    return context.clock().getNanosSince(responseNanos);
+  }
+
+  public boolean isQuietFor(Duration duration) {
+    return getQuietNanos() >= duration.toNanos();
+  }
+
+  boolean hasPendingCall() {
+    return pendingCallCount > 0;
+  }
+
+  boolean isInUse() {
+    return pendingCallCount > 0 || readerCount > 0;
+  }
+
+  long getLastPingNanos() {
+    return pingNanos;
+  }
+
+  /** Returns when the refusal of a full queue last showed that it advances. */
+  long getLastQueueProgressNanos() {
+    return queueProgressNanos;
+  }
+
+  void recordPing() {
+    pingNanos = context.getNanos();
+  }
+
+  void recordQueueProgress() {
+    queueProgressNanos = context.getNanos();
+  }
+
+  void recordCallStart() {
+    pendingCallCount++;
+  }
+
+  void recordCallEnd(long requestNanos, boolean succeeded) {
+    pendingCallCount--;
+    if (succeeded) {
+      responseNanos = context.clock().getNanos();
+      aliveNanos = Math.max(aliveNanos, requestNanos);
+    }
+  }
+}

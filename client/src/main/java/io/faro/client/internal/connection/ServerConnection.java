@@ -1,0 +1,215 @@
+package io.faro.client.internal.connection;
+
+import io.faro.client.internal.connection.RecoveryBudget.Purpose;
+import io.faro.transport.Methods;
+import io.faro.transport.auth.Credential;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PhaseNotice;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connection of a {@link ServerLink}, and its probes. A probe connects if necessary, and asks
+ * for the server's phase. Confined to the client's loop.
+ */
+final class ServerConnection {
+  enum State {
+    DISCONNECTED,
+    /** In the {@link SocketQueue}. A lack of sockets says nothing about the server. */
+    AWAITING_SOCKET,
+    OPENING,
+    PINGING,
+    CONNECTED
+  }
+
+  /** The applications of one client may have credentials of an old and of a new key. */
+  private static final int MAX_CREDENTIALS_PER_PROBE = 3;
+
+  final ServerLink link;
+
+  private final ClientContext context;
+  private final ServerPool pool;
+  private State state = State.DISCONNECTED;
+  private @Nullable RpcConnection connection;
+
+  /** Rises with each disconnection, which voids the callbacks of the previous connection. */
+  private int generation;
+
+  private long probeStartNanos;
+  private long probeRequestNanos;
+  private long socketTicket;
+  private int refusalCount;
+
+  ServerConnection(ServerPool pool, ServerLink link) {
+    this.context = pool.getContext();
+    this.pool = pool;
+    this.link = link;
+  }
+
+  State getState() {
+    return state;
+  }
+
+  @Nullable RpcConnection get() {
+    return connection != null && connection.isOpen() ? connection : null;
+  }
+
+  boolean isProbing() {
+    return state != State.DISCONNECTED && state != State.CONNECTED;
+  }
+
+  /** Returns for how long the server has left a probe unanswered; 0 without one. */
+  long getProbeAgeNanos() {
+    return state == State.OPENING || state == State.PINGING
+        ? context.clock().getNanosSince(probeStartNanos)
+        : 0;
+  }
+
+  /** Starts a probe, unless one is in progress. */
+  void startProbe() {
+    probeRequestNanos = context.clock().getNanos();
+    if (isProbing()) {
+      return;
+    }
+    probeStartNanos = probeRequestNanos;
+    refusalCount = 0;
+    socketTicket = context.sockets().takeTicket();
+    if (state == State.CONNECTED) {
+      setState(State.PINGING);
+    } else {
+      setState(context.sockets().hasWaiter() ? State.AWAITING_SOCKET : State.OPENING);
+    }
+  }
+
+  /** Ends the wait for a socket. Returns false if no request needs the connection any more. */
+  boolean useSocket() {
+    boolean needed = !context.clock().hasElapsed(probeRequestNanos, ServerLink.RECHECK_TIMEOUT);
+    probeStartNanos = context.clock().getNanos();
+    setState(needed ? State.OPENING : State.DISCONNECTED);
+    return needed;
+  }
+
+  void disconnect() {
+    setState(State.DISCONNECTED);
+  }
+
+  private void setState(State newState) {
+    state = newState;
+    if (state != State.PINGING && state != State.CONNECTED) {
+      generation++;
+      context.sockets().remove(socketTicket, this);
+      if (connection != null) {
+        connection.close();
+        connection = null;
+      }
+    }
+    switch (state) {
+      case AWAITING_SOCKET -> context.sockets().addWaiter(socketTicket, this);
+      case OPENING -> openConnection(generation, pool.getProbeCalls());
+      case PINGING -> requestPhase(generation, pool.getProbeCalls());
+      case CONNECTED, DISCONNECTED -> {}
+    }
+  }
+
+  /** Only an attempt that times out costs budget: one that is refused loads nobody. */
+  private void openConnection(int startGeneration, ServerCalls calls) {
+    boolean charged = context.budget().tryAcquire(Purpose.PROBE, 0);
+    long startNanos = context.clock().getNanos();
+    Credential credential = calls.getCredential();
+    Notification.Listener listener =
+        Methods.PHASE_CHANGED.newListener(
+            notice -> context.loop().execute(() -> onNotice(startGeneration, notice)));
+    context.runOnCompletion(
+        new RpcClient(context.platform(), context.network().getLinkNetwork(), () -> credential)
+            .connect(link.getMember().address(), listener),
+        (opened, failure) -> {
+          Duration timeout = ServerLink.RESPONSIVE_PERIOD;
+          if (charged && (failure == null || !context.clock().hasElapsed(startNanos, timeout))) {
+            context.budget().refund(Purpose.PROBE, 0);
+          }
+          if (startGeneration == generation && failure == null) {
+            onOpened(opened);
+          } else if (startGeneration == generation && failure != null) {
+            onProbeFailed(calls, RpcException.from(failure));
+          } else if (opened != null) {
+            opened.close();
+          }
+        });
+  }
+
+  private void onOpened(RpcConnection opened) {
+    connection = opened;
+    if (opened.getServerId() != link.getServerId()) {
+      String problem = "the address answers with server id " + opened.getServerId();
+      fail(new RpcException(ErrorCode.ERROR_CODE_CONNECTION_FAILED, problem));
+      return;
+    }
+    context.sockets().addConnected(this);
+    link.onConnected(getProbeAgeNanos());
+    int openGeneration = generation;
+    context.runOnCompletion(
+        opened.getCloseFuture(),
+        (cause, unused) -> {
+          if (openGeneration == generation) {
+            fail(cause);
+          }
+        });
+    setState(State.PINGING);
+  }
+
+  private void requestPhase(int startGeneration, ServerCalls calls) {
+    link.recordPing();
+    calls.callWithoutTimeout(
+        link,
+        Methods.GET_PHASE,
+        Empty.getDefaultInstance(),
+        notice -> {
+          if (startGeneration == generation) {
+            long ageNanos = getProbeAgeNanos();
+            setState(State.CONNECTED);
+            link.onProbeAnswered(notice, ageNanos);
+          }
+        },
+        failure -> {
+          if (startGeneration == generation) {
+            onProbeFailed(calls, failure);
+          }
+        });
+  }
+
+  private void onNotice(int noticeGeneration, PhaseNotice notice) {
+    if (noticeGeneration == generation && connection != null) {
+      link.onPhase(notice);
+    }
+  }
+
+  /** The server may refuse one application's credential, and serve the others. */
+  private void onProbeFailed(ServerCalls calls, RpcException failure) {
+    if (failure.lacksSocket()) {
+      context.sockets().recordLinkFailure(String.valueOf(failure.getMessage()));
+      setState(State.AWAITING_SOCKET);
+    } else if (failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED
+        && pool.replaceProbeCalls(calls)
+        && ++refusalCount < MAX_CREDENTIALS_PER_PROBE) {
+      setState(state);
+    } else {
+      fail(failure);
+    }
+  }
+
+  private void fail(RpcException cause) {
+    boolean probeFailed = isProbing();
+    long ageNanos = getProbeAgeNanos();
+    setState(State.DISCONNECTED);
+    if (probeFailed) {
+      link.onProbeFailed(cause, ageNanos);
+    } else {
+      link.onClosed(cause);
+    }
+  }
+}
