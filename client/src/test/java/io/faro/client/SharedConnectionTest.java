@@ -67,7 +67,8 @@ class SharedConnectionTest extends ClientTestBase {
   void theResponsesOfTwoApplicationsTakeTurnsOnASlowLink() {
     startCluster(FeatureLevel.V0_3_0, 2);
     selectApplication(2, keyRing);
-    ReadRequest smallRequest = ReadRequest.newBuilder().addStream(2, commitAttempt(2, 10).locationHint(), 0).build();
+    ReadRequest smallRequest =
+        ReadRequest.newBuilder().addStream(2, commitAttempt(2, 10).locationHint(), 0).build();
     ShuffleHandle smallHandle = handle;
     selectApplication(1, keyRing);
     commitAttempt(1, 600);

@@ -47,7 +47,8 @@ public final class LinkActivity {
   }
 
   public Delay getRecentPushDelay() {
-    return pushDelay == Delay.NONE || context.clock().hasElapsed(slowPushNanos, FailureDetector.MEMORY)
+    return pushDelay == Delay.NONE
+            || context.clock().hasElapsed(slowPushNanos, FailureDetector.MEMORY)
         ? Delay.NONE
         : pushDelay;
   }

@@ -3,7 +3,6 @@ package io.faro.client.internal.read;
 import io.faro.client.FaroException;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.ClientContext;
-import io.faro.client.internal.connection.HedgePolicy;
 import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
@@ -24,20 +23,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * Searches the servers until a {@link RangeTable} is complete. Confined to the client's loop.
  *
- * <p>It asks one hinted candidate at a time. While a hinted one is unavailable, it keeps asking the
- * candidates to which repair copies, asks the others on which repair counts a copy, and adds
- * another every ten seconds. Once all hinted ones have answered, it doubles the depth up to the
- * whole cluster, and the {@link LossProof} decides.
+ * <p>A {@link SearchRound} selects the servers, one hinted candidate at a time. If none is left to
+ * ask, the {@link SearchSchedule} widens the search, and finally the {@link LossProof} decides.
  */
 final class BlockLocator implements LocateCall.Listener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(50);
 
-  private static final Duration WIDENING_INTERVAL = Duration.ofSeconds(10);
-
-  /** A waiting search repeats its queries after this time plus a quarter of its age. */
-  private static final Duration MIN_REPEAT_INTERVAL = Duration.ofMillis(200);
-
-  private static final Duration MAX_REPEAT_INTERVAL = Duration.ofSeconds(4);
+  private enum State {
+    /** No block is missing. */
+    IDLE,
+    SEARCHING,
+    /** The search has met a server that failed or is down, or has asked all that are up. */
+    DELAYED,
+    CLOSED
+  }
 
   /** Receives the events of a search. */
   interface Listener {
@@ -52,7 +51,9 @@ final class BlockLocator implements LocateCall.Listener {
 
     void onLost();
 
-    /** Called after {@link #stopWaiting}, when only unavailable servers are left to ask. */
+    /**
+     * Called repeatedly after {@link #stopWaiting}, while only unavailable servers are left to ask.
+     */
     default void onExhausted() {}
 
     void onFailed(FaroException failure);
@@ -64,7 +65,7 @@ final class BlockLocator implements LocateCall.Listener {
   private final RangeTable table;
   private final RejectedLocations rejections;
   private final InlineBlocks inlineBlocks;
-  private final HedgePolicy hedging;
+  private final PendingQueries pending;
   private final Listener listener;
   private final ServerWatch watch;
   private final SearchHistory history;
@@ -74,22 +75,15 @@ final class BlockLocator implements LocateCall.Listener {
   /** The servers from which the read may still fetch located blocks. */
   private final Set<ServerLink> sourceLinks = new LinkedHashSet<>();
 
+  private State state = State.IDLE;
+  private SearchSchedule schedule = new SearchSchedule(0);
   private @Nullable List<SearchTarget> targets;
   private EventLoop.@Nullable Timer tickTimer;
   private String lastProblem = "no server has answered";
-  private int extraDepth;
-  private long searchStartNanos;
-  private long lastRepeatNanos;
   private boolean searchesAllServers;
 
   /** Whether blocks have been located since {@link #targets} was computed. */
   private boolean targetsOutdated;
-
-  private boolean fetchingFinalMap;
-  private boolean prefetchingFinalMap;
-  private boolean hasRefreshedFinalMap;
-  private boolean delayed;
-  private boolean closed;
 
   BlockLocator(
       ServerTable servers,
@@ -104,12 +98,12 @@ final class BlockLocator implements LocateCall.Listener {
     this.table = table;
     this.rejections = new RejectedLocations(table);
     this.inlineBlocks = inlineBlocks;
-    this.hedging = resources.locateHedging;
+    this.pending = new PendingQueries(context, resources.locateHedging);
     this.listener = listener;
-    this.watch = new ServerWatch(context, this::advanceSearch);
-    this.history = new SearchHistory(context);
+    this.watch = new ServerWatch(context, this::advanceState);
+    this.history = new SearchHistory(context, pending);
     this.replicated = handle.getDurability() == Durability.REPLICATED;
-    this.proof = new LossProof(servers, handle, this::advanceSearch);
+    this.proof = new LossProof(servers, handle, this::advanceState);
   }
 
   /** Starts a pass. It is needed whenever blocks become missing, which earlier answers omit. */
@@ -117,46 +111,15 @@ final class BlockLocator implements LocateCall.Listener {
     startPass(false);
   }
 
-  private void startPass(boolean repeats) {
-    if (closed) {
-      return;
-    }
-    history.invalidateResponses();
-    targets = null;
-    proof.startPass(history.getEpoch(), repeats);
-    lastRepeatNanos = context.getNanos();
-    if (tickTimer == null) {
-      searchStartNanos = context.getNanos();
-      tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::advanceSearch);
-    }
-    advanceSearch();
-  }
-
   /** Stops waiting for the hinted candidates before asking the others. */
   void searchAllServers() {
     searchesAllServers = true;
   }
 
-  /**
-   * Requests the current map ahead of {@link #stopWaiting}. If the request is still pending then,
-   * it is the search's last one, so that the two timeouts do not add up.
-   */
-  void prefetchFinalMap() {
-    prefetchingFinalMap = true;
-    servers
-        .getMaps()
-        .fetchCurrentMap(
-            () -> {
-              prefetchingFinalMap = false;
-              hasRefreshedFinalMap = !history.allowsRetries();
-              advanceSearch();
-            });
-  }
-
   /** Ends the retries of unavailable servers. The available ones are still asked. */
   void stopWaiting() {
     history.stopRetries();
-    advanceSearch();
+    advanceState();
   }
 
   /** Records that a request to {@code link} failed, so that other servers are asked first. */
@@ -194,13 +157,13 @@ final class BlockLocator implements LocateCall.Listener {
 
   /** Returns whether the search in progress has met a server that failed or is down. */
   boolean isDelayed() {
-    return delayed;
+    return state == State.DELAYED;
   }
 
   /** Returns the last progress of a holder at which the search is queued. */
   long getProgressNanos() {
-    return history.getPendingCalls().stream()
-        .filter(call -> call.query.asksHolder)
+    return pending
+        .selectHolderCalls()
         .mapToLong(call -> servers.getCalls().getLastProgressNanos(call.link))
         .max()
         .orElse(WaitBudget.NOT_QUEUED);
@@ -211,93 +174,89 @@ final class BlockLocator implements LocateCall.Listener {
   }
 
   void close() {
-    closed = true;
     sourceLinks.forEach(link -> link.getActivity().removeReader());
     sourceLinks.clear();
-    stopSearch();
+    setState(State.CLOSED);
   }
 
   @Override
   public void onPage(LocateCall call, BlockRanges ranges, ReceivedBlocks blocks, boolean finished) {
+    int serverId = call.link.getServerId();
     int byteCount = blocks.getByteCount() + ranges.size() * BlockRanges.RANGE_BYTES;
-    long latencyNanos = context.clock().getNanosSince(call.startNanos);
-    boolean isFast = hedging.isFast(latencyNanos);
-    boolean refundsHedge = isFast || blocks.getByteCount() == 0;
+    boolean hasBlocks = blocks.getByteCount() > 0;
     if (ranges.size() > 0 && sourceLinks.add(call.link)) {
       call.link.getActivity().addReader();
     }
     inlineBlocks.add(blocks);
-    call.hasRejectedBlocks |= !rejections.addAcceptedRanges(call.link.getServerId(), ranges);
+    call.hasRejectedBlocks |= !rejections.addAcceptedRanges(serverId, ranges);
     targetsOutdated |= byteCount > 0;
     if (finished || table.isComplete()) {
-      removeCall(call, refundsHedge);
-      call.cancel();
-      hedging.recordResponse(byteCount, latencyNanos);
-    }
-    if (table.isComplete() && isFast) {
-      markOvertakenServers(call);
-    } else if (finished) {
-      history.recordResponse(call);
-      proof.recordAnswer(call);
-      OptionalLong deletedId = call.findDeletedAttempt();
-      if (deletedId.isPresent()) {
-        listener.onFailed(
-            new FaroException(
-                "cannot read " + handle + ": attempt " + deletedId.getAsLong() + " was deleted"));
-        return;
+      if (pending.removeAnswered(call, byteCount, hasBlocks) && table.isComplete()) {
+        pending.markSlowServers(call);
+      } else if (finished) {
+        recordAnswer(call);
       }
-      if (call.incomplete && !call.uncached && !table.isComplete()) {
-        recordUnavailableDisk(call);
-      }
+      advanceState();
     }
-    if (finished || table.isComplete()) {
-      advanceSearch();
+    if (state != State.CLOSED) {
+      listener.onLocated(serverId, byteCount);
     }
-    listener.onLocated(call.link.getServerId(), byteCount);
   }
 
   @Override
   public void onFailure(LocateCall call, RpcException failure) {
-    call.charged = false;
-    removeCall(call, true);
+    pending.removeFailed(call);
     recordFailure(call.link, failure);
-    advanceSearch();
+    advanceState();
   }
 
-  private void advanceSearch() {
-    if (tickTimer == null || fetchingFinalMap) {
+  private void setState(State newState) {
+    state = newState;
+    if (state == State.SEARCHING) {
+      schedule = new SearchSchedule(context.getNanos());
+      tickTimer = context.loop().scheduleRepeating(TICK_INTERVAL, this::advanceState);
+    } else if (state != State.DELAYED && tickTimer != null) {
+      tickTimer.cancel();
+      tickTimer = null;
+      watch.close();
+      pending.cancelAll();
+      inlineBlocks.stop();
+      targets = null;
+    }
+  }
+
+  /** Only a pass that {@code repeats} the previous one adds to its proof. */
+  private void startPass(boolean repeats) {
+    if (state == State.IDLE) {
+      setState(State.SEARCHING);
+    }
+    history.invalidateResponses();
+    proof.startPass(history.getEpoch(), repeats);
+    schedule.recordRepeat(context.getNanos());
+    targets = null;
+    advanceState();
+  }
+
+  private void advanceState() {
+    if (state == State.IDLE || state == State.CLOSED) {
       return;
     }
     if (table.isComplete()) {
-      stopSearch();
+      setState(State.IDLE);
       return;
     }
     watch.removeIf(ServerLink::isReadable);
-    if (history.getPendingCalls().stream().allMatch(this::isOverdue)) {
-      boolean widened;
-      do {
-        widened = !runRound();
-      } while (widened);
+    boolean needsRound = pending.areAllOverdue();
+    while (needsRound) {
+      needsRound = runRound();
     }
   }
 
-  /** A server that is no holder rarely has the blocks, so its queue does not hold up the search. */
-  private boolean isOverdue(LocateCall call) {
-    return call.query.asksHolder
-        ? hedging.isOverdue(context.clock().getNanosSince(call.startNanos))
-        : !hedging.isFast(context.clock().getNanosSince(call.startNanos));
-  }
-
-  /** Sends requests, waits or ends the pass. Returns false if it only extended the search. */
+  /** Sends queries, waits or ends the pass. Returns true if there may be more to ask at once. */
   private boolean runRound() {
-    // A new list takes time in proportion to all streams, which is too much for each answer.
-    if (targets == null || (targetsOutdated && history.getPendingCalls().isEmpty())) {
-      targets = SearchTarget.listTargets(handle, table.getRequest(), table.listIncompleteStreams());
-      targetsOutdated = false;
-    }
-    targets.removeIf(target -> target.isComplete(table));
+    List<SearchTarget> current = updateTargets();
     SearchRound round = new SearchRound(servers, history, watch, replicated && !searchesAllServers);
-    targets.forEach(target -> round.addTarget(target, extraDepth));
+    current.forEach(target -> round.addTarget(target, schedule.getExtraDepth()));
     if (round.serverDown) {
       proof.recordInterruption();
     }
@@ -306,116 +265,71 @@ final class BlockLocator implements LocateCall.Listener {
     }
     if (!round.getQueries().isEmpty()) {
       startCalls(round);
-      return true;
+      return false;
     }
     if (round.connectingServer != null) {
       awaitConnection(round.connectingServer);
-      return true;
-    }
-    if (round.holderUnavailable && !round.holderDown && !delayed) {
-      // If every holder is up and has a pending request, more requests would only add to the load.
-      return true;
-    }
-    servers.getMaps().refresh();
-    int memberCount = servers.getClusterMap().getMembers().size();
-    int depthLimit = memberCount;
-    boolean hasCorruptBlock = rejections.hasMissingCorruptBlock();
-    long intervalCount = (context.getNanos() - searchStartNanos) / WIDENING_INTERVAL.toNanos();
-    // The proof of a loss needs each server's answer from before or after its wave.
-    boolean suspectsLoss =
-        intervalCount > 0
-            && targets.stream().anyMatch(target -> target.hasLostHolder(servers, handle));
-    if ((round.holderUnavailable || hasCorruptBlock) && !searchesAllServers && !suspectsLoss) {
-      depthLimit = (int) Math.min(depthLimit, round.movedBlockDepth + intervalCount);
-    }
-    if (!searchesAllServers && !context.budget().allows(Purpose.PROBE)) {
-      depthLimit = Math.min(depthLimit, SearchRound.REPAIR_DEPTH);
-    }
-    if (extraDepth < depthLimit) {
-      extraDepth = Math.min(depthLimit, Math.max(SearchRound.REPAIR_DEPTH, 2 * extraDepth));
       return false;
     }
-    servers.getMaps().replaceStaleMap(searchStartNanos);
+    if (round.holderUnavailable && !round.holderDown && state != State.DELAYED) {
+      // If every holder is up and has a pending request, more requests would only add to the load.
+      return false;
+    }
+    servers.getMaps().refresh();
+    boolean corrupt = rejections.hasMissingCorruptBlock();
+    if (schedule.tryWiden(computeDepthLimit(round, current, corrupt))) {
+      return true;
+    }
+    servers.getMaps().replaceStaleMap(schedule.startNanos);
     markDelayed();
     boolean passComplete = round.unavailableServer == null;
-    LossProof.Verdict verdict =
-        !hasCorruptBlock && extraDepth >= memberCount && (passComplete || history.allowsRetries())
-            ? proof.evaluate(targets, passComplete)
-            : LossProof.Verdict.BLOCKED;
-    switch (verdict) {
+    boolean mayProveLoss =
+        !corrupt
+            && schedule.getExtraDepth() >= servers.getClusterMap().getMembers().size()
+            && (passComplete || history.allowsRetries());
+    switch (mayProveLoss ? proof.evaluate(current, passComplete) : LossProof.Verdict.BLOCKED) {
       case CHECKING -> {}
       case RESTART -> startNextPass(false);
       case NEXT_PASS -> startNextPass(true);
       case LOST -> listener.onLost();
       case BLOCKED -> {
-        return awaitServers(round, hasCorruptBlock);
+        return awaitServers(round, corrupt);
       }
     }
-    return true;
+    return false;
   }
 
-  /** Returns false if the search must repeat its queries now. */
-  private boolean awaitServers(SearchRound round, boolean hasCorruptBlock) {
-    String refusal = servers.findCredentialRefusal(searchStartNanos);
-    if (refusal != null) {
-      listener.onFailed(new FaroException("cannot read " + handle + ": " + refusal));
-      return true;
+  /** A new list takes time in proportion to all streams, which is too much for each answer. */
+  private List<SearchTarget> updateTargets() {
+    if (targets == null || (targetsOutdated && pending.isEmpty())) {
+      targets = SearchTarget.listTargets(handle, table.getRequest(), table.listIncompleteStreams());
+      targetsOutdated = false;
     }
-    if (round.unavailableServer == null) {
-      lastProblem =
-          hasCorruptBlock
-              ? "every copy of a block arrives with an invalid checksum"
-              : proof.getProblem();
-    } else if (!round.unavailableServer.isReadable()) {
-      lastProblem = round.unavailableServer.describeProblem();
-    }
-    if (history.allowsRetries()) {
-      return !repeatIfDue(hasCorruptBlock);
-    }
-    if (history.getPendingCalls().isEmpty() && !round.probing && !prefetchingFinalMap) {
-      endSearchWithoutRetries();
-    }
-    return true;
+    targets.removeIf(target -> target.isComplete(table));
+    return targets;
   }
 
-  /** The servers that seem unavailable may have moved or left, and others may have the blocks. */
-  private void endSearchWithoutRetries() {
-    if (hasRefreshedFinalMap) {
-      listener.onExhausted();
-      return;
+  private int computeDepthLimit(SearchRound round, List<SearchTarget> current, boolean corrupt) {
+    int memberCount = servers.getClusterMap().getMembers().size();
+    if (searchesAllServers) {
+      return memberCount;
     }
-    hasRefreshedFinalMap = true;
-    fetchingFinalMap = true;
-    servers
-        .getMaps()
-        .fetchCurrentMap(
-            () -> {
-              fetchingFinalMap = false;
-              advanceSearch();
-            });
+    if (!context.budget().allows(Purpose.PROBE)) {
+      return Math.min(memberCount, SearchRound.REPAIR_DEPTH);
+    }
+    int intervalCount = schedule.countWideningIntervals(context.getNanos());
+    // The proof of a loss needs each server's answer from before or after its wave.
+    boolean suspectsLoss =
+        intervalCount > 0 && current.stream().anyMatch(t -> t.hasLostHolder(servers, handle));
+    return (round.holderUnavailable || corrupt) && !suspectsLoss
+        ? Math.min(memberCount, round.movedBlockDepth + intervalCount)
+        : memberCount;
   }
 
-  /** Only the wait for a socket can be long. A search without retries has no other timeout. */
-  private void awaitConnection(ServerLink link) {
-    if (link.isProbeDeferred()) {
-      lastProblem = link.describeProblem();
-      markDelayed();
-      if (!history.allowsRetries()
-          && context.hasElapsed(searchStartNanos, context.settings().readTimeout())) {
-        listener.onFailed(new FaroException("cannot search " + handle + ": " + lastProblem));
-      }
-    }
-  }
-
-  /** While a holder has a request, every other one is a hedge. */
   private void startCalls(SearchRound round) {
-    long nowNanos = context.clock().getNanos();
-    LocateCall original =
-        history.getPendingCalls().stream()
-            .filter(call -> call.query.asksHolder)
-            .findFirst()
-            .orElse(null);
+    LocateCall original = pending.selectHolderCalls().findFirst().orElse(null);
     int inlineBytes = inlineBlocks.computeShareBytes(round.getQueries().size());
+    long nowNanos = context.clock().getNanos();
     for (SearchRound.Query query : round.getQueries()) {
       LocateCall call =
           new LocateCall(
@@ -427,71 +341,75 @@ final class BlockLocator implements LocateCall.Listener {
               history.getEpoch(),
               nowNanos,
               this);
-      if (original != null) {
-        if (!hedging.tryStartHedge(inlineBytes, nowNanos - original.startNanos)) {
-          return;
-        }
-        call.hedgeBytes = inlineBytes;
+      if (!pending.tryAdd(call, original, inlineBytes)) {
+        return;
       }
-      call.charged = !query.asksHolder && context.budget().tryAcquire(Purpose.PROBE, 0);
       int serverId = query.link.getServerId();
       if (!query.memoryOnly) {
         history.recordDiskQuery(serverId);
       }
-      history.getPendingCalls().add(call);
       call.start(inlineBytes, shouldFailOnStall(serverId));
     }
   }
 
-  private void removeCall(LocateCall call, boolean refundsHedge) {
-    history.getPendingCalls().remove(call);
-    if (call.charged) {
-      context.budget().refund(Purpose.PROBE, 0);
-    }
-    if (call.hedgeBytes >= 0 && refundsHedge) {
-      hedging.recordWin(call.hedgeBytes);
+  private void recordAnswer(LocateCall call) {
+    history.recordResponse(call);
+    proof.recordAnswer(call);
+    OptionalLong deletedId = call.findDeletedAttempt();
+    if (deletedId.isPresent()) {
+      failSearch("attempt " + deletedId.getAsLong() + " was deleted");
+    } else if (call.incomplete && !call.uncached && !table.isComplete()) {
+      // The blocks that a fetch has omitted may return with the disk, at the same locations.
+      rejections.clearOmittedBlocks();
+      String problem = "it has a failed, hung or missing disk";
+      recordFailure(call.link, new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, problem));
     }
   }
 
-  /**
-   * A server that is slow to read its memory has a slow link or process, which later reads avoid.
-   */
-  private void markOvertakenServers(LocateCall winner) {
-    for (LocateCall call : history.getPendingCalls()) {
-      if (call.query.memoryOnly && call.startNanos < winner.startNanos && isOverdue(call)) {
-        call.link.getActivity().recordSlowRead();
+  /** Only the wait for a socket can be long. A search without retries has no other timeout. */
+  private void awaitConnection(ServerLink link) {
+    if (link.isProbeDeferred()) {
+      lastProblem = link.describeProblem();
+      markDelayed();
+      if (!history.allowsRetries()
+          && context.hasElapsed(schedule.startNanos, context.settings().readTimeout())) {
+        failSearch(lastProblem);
       }
     }
   }
 
-  private boolean repeatIfDue(boolean hasCorruptBlock) {
-    long nowNanos = context.getNanos();
-    long intervalNanos =
-        Math.min(
-            MAX_REPEAT_INTERVAL.toNanos(),
-            MIN_REPEAT_INTERVAL.toNanos() + (nowNanos - searchStartNanos) / 4);
-    if (nowNanos - lastRepeatNanos < intervalNanos) {
-      return false;
+  /** Returns true if the search must repeat its queries now. */
+  private boolean awaitServers(SearchRound round, boolean corrupt) {
+    if (round.unavailableServer == null) {
+      lastProblem =
+          corrupt ? "every copy of a block arrives with an invalid checksum" : proof.getProblem();
+    } else if (!round.unavailableServer.isReadable()) {
+      lastProblem = round.unavailableServer.describeProblem();
     }
-    lastRepeatNanos = nowNanos;
-    // Repair may have restored a block on the server that omitted it.
+    String refusal = servers.findCredentialRefusal(schedule.startNanos);
+    if (refusal != null) {
+      failSearch(refusal);
+    } else if (!history.allowsRetries()) {
+      if (pending.isEmpty() && !round.probing) {
+        listener.onExhausted();
+      }
+    } else if (schedule.isRepeatDue(context.getNanos())) {
+      repeatQueries(corrupt);
+      return true;
+    }
+    return false;
+  }
+
+  /** Repair may have restored a block on the server that omitted it. */
+  private void repeatQueries(boolean corrupt) {
+    schedule.recordRepeat(context.getNanos());
     rejections.clearOmittedBlocks();
-    if (hasCorruptBlock) {
+    if (corrupt) {
       rejections.clearCorruptBlocks();
       history.invalidateResponses();
     } else {
       history.expireNearResponses();
     }
-    return true;
-  }
-
-  /** The blocks that a fetch has omitted may return with the disk, at the same locations. */
-  private void recordUnavailableDisk(LocateCall call) {
-    rejections.clearOmittedBlocks();
-    recordFailure(
-        call.link,
-        new RpcException(
-            ErrorCode.ERROR_CODE_UNAVAILABLE, "it has a failed, hung or missing disk"));
   }
 
   /**
@@ -507,24 +425,18 @@ final class BlockLocator implements LocateCall.Listener {
     startPass(repeats && !renewsLocations);
   }
 
+  /** A fetch can fail between two searches, and then delays the next. */
   private void markDelayed() {
-    delayed = true;
+    if (state == State.IDLE) {
+      setState(State.SEARCHING);
+    }
+    if (state == State.SEARCHING) {
+      setState(State.DELAYED);
+    }
     listener.onDelayed();
   }
 
-  private void stopSearch() {
-    if (tickTimer != null) {
-      tickTimer.cancel();
-      tickTimer = null;
-      watch.close();
-    }
-    for (LocateCall call : List.copyOf(history.getPendingCalls())) {
-      call.cancel();
-      removeCall(call, false);
-    }
-    inlineBlocks.stop();
-    targets = null;
-    extraDepth = 0;
-    delayed = false;
+  private void failSearch(String problem) {
+    listener.onFailed(new FaroException("cannot read " + handle + ": " + problem));
   }
 }

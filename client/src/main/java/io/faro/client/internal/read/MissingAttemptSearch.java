@@ -17,6 +17,15 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   /** A longer duration could overflow in nanoseconds. */
   private static final Duration MAX_TIMEOUT = Duration.ofDays(365);
 
+  /**
+   * The request for the current map, since servers that seem unavailable may have moved or left.
+   */
+  private enum FinalMap {
+    DUE,
+    REQUESTED,
+    RECEIVED
+  }
+
   private final ServerTable servers;
   private final ShuffleHandle handle;
   private final Duration timeout;
@@ -25,6 +34,8 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   private final CompletableFuture<long[]> result = new CompletableFuture<>();
   private EventLoop.@Nullable Timer timer;
   private EventLoop.@Nullable Timer prefetchTimer;
+  private FinalMap finalMap = FinalMap.DUE;
+  private boolean timedOut;
 
   /** Creates a search that waits at most {@code timeout} for unavailable servers. */
   public MissingAttemptSearch(
@@ -71,10 +82,10 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
   public void onDelayed() {
     if (timer == null && !result.isDone()) {
       EventLoop loop = servers.getContext().loop();
-      timer = loop.schedule(timeout, locator::stopWaiting);
+      timer = loop.schedule(timeout, this::stopWaiting);
       Duration prefetchDelay = timeout.minus(servers.getMaps().getFetchTimeout());
       if (!prefetchDelay.isNegative()) {
-        prefetchTimer = loop.schedule(prefetchDelay, locator::prefetchFinalMap);
+        prefetchTimer = loop.schedule(prefetchDelay, this::fetchFinalMap);
       }
     }
   }
@@ -86,13 +97,30 @@ public final class MissingAttemptSearch implements BlockLocator.Listener {
 
   @Override
   public void onExhausted() {
-    completeSearch();
+    switch (finalMap) {
+      case DUE -> fetchFinalMap();
+      case REQUESTED -> {}
+      case RECEIVED -> completeSearch();
+    }
   }
 
   @Override
   public void onFailed(FaroException failure) {
     stopSearch();
     result.completeExceptionally(failure);
+  }
+
+  private void stopWaiting() {
+    timedOut = true;
+    locator.stopWaiting();
+  }
+
+  /**
+   * An early request that is pending at the timeout is the last, so the two waits do not add up.
+   */
+  private void fetchFinalMap() {
+    finalMap = FinalMap.REQUESTED;
+    servers.getMaps().fetchCurrentMap(() -> finalMap = timedOut ? FinalMap.RECEIVED : FinalMap.DUE);
   }
 
   private void completeIfLocated() {

@@ -6,10 +6,8 @@ import io.faro.core.placement.GroupPlacement;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +32,7 @@ final class SearchHistory {
   private final ClientContext context;
   private final Map<Key, Integer> responseEpochs = new HashMap<>();
   private final Map<Key, UncachedAnswer> uncachedAnswers = new HashMap<>();
-  private final List<LocateCall> pendingCalls = new ArrayList<>();
+  private final PendingQueries pending;
   private final Map<Integer, Long> failureNanosByServerId = new HashMap<>();
   private final Set<Integer> diskServerIds = new HashSet<>();
 
@@ -49,17 +47,13 @@ final class SearchHistory {
   /** The failures since {@link #stopRetries}. */
   private final Map<Integer, Integer> finalFailureCounts = new HashMap<>();
 
-  SearchHistory(ClientContext context) {
+  SearchHistory(ClientContext context, PendingQueries pending) {
+    this.pending = pending;
     this.context = context;
   }
 
   int getEpoch() {
     return epoch;
-  }
-
-  /** Returns the calls in progress, oldest first. The caller may change the list. */
-  List<LocateCall> getPendingCalls() {
-    return pendingCalls;
   }
 
   void invalidateResponses() {
@@ -99,7 +93,7 @@ final class SearchHistory {
   }
 
   boolean hasPendingCall(ServerLink link) {
-    return pendingCalls.stream().anyMatch(call -> call.link == link);
+    return pending.hasServer(link);
   }
 
   /** Returns whether a request to the server is pending or has just failed. */

@@ -1,13 +1,13 @@
 package io.faro.client.internal.write;
 
-import java.util.Collections;
-import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.CandidateList;
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerWatch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;

@@ -1,7 +1,7 @@
 package io.faro.client.internal.write;
 
-import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.CandidateList;
+import io.faro.client.internal.connection.Delay;
 import io.faro.core.Durability;
 import io.faro.core.placement.GroupPlacement;
 import java.util.ArrayDeque;

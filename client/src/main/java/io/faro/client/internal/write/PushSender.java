@@ -1,7 +1,7 @@
 package io.faro.client.internal.write;
 
-import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.ClientContext;
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.HedgePolicy;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;

@@ -1,11 +1,10 @@
 package io.faro.client.internal.write;
 
-import java.time.Duration;
-import io.faro.client.internal.connection.Delay;
 import io.faro.client.Replication;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
@@ -22,6 +21,7 @@ import io.faro.transport.proto.RecordHoldersRequest;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -405,7 +405,10 @@ final class Slice {
     }
     int index =
         newSelector(copies.stream().filter(this::isTimely).toList(), copy.sync)
-            .claimReplacement(delay, Duration.ofNanos(context.clock().getNanosSince(startNanos)), link -> hasUsed(link, copy.state == State.QUEUED));
+            .claimReplacement(
+                delay,
+                Duration.ofNanos(context.clock().getNanosSince(startNanos)),
+                link -> hasUsed(link, copy.state == State.QUEUED));
     if (index == CopySelector.NONE) {
       return;
     }
