@@ -339,6 +339,32 @@ class ClientWriteTest extends ClientTestBase {
   }
 
   @Test
+  void bypassesOneFullServerWithASpareWhileTheThirdPrimaryRestarts() {
+    startCluster(6);
+    getServer(1).requireCredits();
+    getServer(3).stop();
+
+    await(startAttempt(0, 3000), Duration.ofSeconds(2));
+    await(startAttempt(1, 100), Duration.ofMillis(100));
+
+    assertThat(listHolderIds()).hasSize(2).contains(2);
+  }
+
+  @Test
+  void triesOnlyOneSpareIfItIsFullToo() {
+    startCluster(12);
+    servers.stream().filter(server -> server.serverId != 2).forEach(ScriptedServer::requireCredits);
+    getServer(3).stop();
+
+    startAttempt(0, 3000);
+    scheduler.runFor(Duration.ofSeconds(9));
+
+    assertThat(servers.subList(3, 12))
+        .filteredOn(server -> !server.heldAnswers.isEmpty())
+        .hasSize(1);
+  }
+
+  @Test
   void spreadsAHotGroupAndReadsItBack() {
     startCluster(12);
     for (ScriptedServer server : servers) {

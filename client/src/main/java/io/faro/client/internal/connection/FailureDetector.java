@@ -5,8 +5,6 @@ import io.faro.core.placement.Member;
 import io.faro.transport.rpc.RpcConnection;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +21,13 @@ public final class FailureDetector {
   /** A wave and a slow rack may each take 5% of the servers. */
   private static final int FLEET_DIVISOR = 10;
 
+  /** In an overloaded fleet, the first full server has fewer with space beside it. */
+  private static final int UNCONGESTED_SERVERS_PER_OUTLIER = 4;
+
   private final ActiveClock clock;
-
-  /** In the order of the latest record. */
-  private final Map<Address, Long> latePushNanosByAddress = new LinkedHashMap<>(16, 0.75f, true);
-
+  private final RecentServers lateServers;
+  private final RecentServers congestedServers;
+  private final RecentServers uncongestedServers;
   private final Map<Integer, Long> timeoutNanosByRackHash = new HashMap<>();
   private long timeoutNanos;
   private @Nullable Address lateAnswerAddress;
@@ -38,10 +38,13 @@ public final class FailureDetector {
 
   FailureDetector(ActiveClock clock) {
     this.clock = clock;
+    this.lateServers = new RecentServers(clock);
+    this.congestedServers = new RecentServers(clock);
+    this.uncongestedServers = new RecentServers(clock);
   }
 
   public void recordLatePush(ServerLink link) {
-    latePushNanosByAddress.put(link.getMember().address(), clock.getNanos());
+    lateServers.add(link.getMember());
   }
 
   /** Records an answer that came so late that its server could have been taken for silent. */
@@ -51,6 +54,24 @@ public final class FailureDetector {
       otherLateAnswerNanos = lateAnswerNanos;
     }
     lateAnswerNanos = clock.getNanos();
+  }
+
+  /** Records whether a server has just asked for credits, or has had space for further pushes. */
+  public void recordCongestion(ServerLink link, boolean congested) {
+    if (congested) {
+      congestedServers.add(link.getMember());
+      uncongestedServers.remove(link.getMember());
+    } else if (!congestedServers.contains(link.getMember())) {
+      uncongestedServers.add(link.getMember());
+    }
+  }
+
+  /** Returns whether so few of the servers in use are congested that others would be faster. */
+  public boolean isCongestionRare() {
+    int uncongestedCount = uncongestedServers.size();
+    return uncongestedCount > 0
+        && congestedServers.size()
+            <= Math.max(1, uncongestedCount / UNCONGESTED_SERVERS_PER_OUTLIER);
   }
 
   /** Records that a server has failed by silence, and not by a refusal or a planned restart. */
@@ -101,16 +122,9 @@ public final class FailureDetector {
    * slice, or a wave, explain. The {@code excluded} servers do not count.
    */
   public boolean isDelayCommon(int serverCount, List<Member> excluded) {
-    if (latePushNanosByAddress.isEmpty()) {
-      return false;
-    }
-    Iterator<Long> lateNanos = latePushNanosByAddress.values().iterator();
-    while (lateNanos.hasNext() && clock.hasElapsed(lateNanos.next(), MEMORY)) {
-      lateNanos.remove();
-    }
-    int lateCount = latePushNanosByAddress.size();
+    int lateCount = lateServers.size();
     for (Member member : excluded) {
-      lateCount -= latePushNanosByAddress.containsKey(member.address()) ? 1 : 0;
+      lateCount -= lateServers.contains(member) ? 1 : 0;
     }
     return lateCount > Math.max(2, serverCount / FLEET_DIVISOR);
   }

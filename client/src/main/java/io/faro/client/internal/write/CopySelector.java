@@ -1,5 +1,6 @@
 package io.faro.client.internal.write;
 
+import java.util.stream.IntStream;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.FailureDetector;
@@ -52,9 +53,13 @@ final class CopySelector {
     copies.forEach(copy -> claimedLinks.add(copy.link));
   }
 
-  /** Returns the first considered server that was draining or down. */
+  /** Returns the first considered server that was draining or down, unless a slow one is passed too. */
   @Nullable ServerLink getFailedLink() {
-    return failedLink;
+    boolean passesSlowServer =
+        failedLink != null
+            && IntStream.range(0, candidates.getPrimaryCount())
+                .anyMatch(index -> getLink(index).isWritable() && getQueue(index).getDelay() == Delay.OVERDUE);
+    return passesSlowServer ? null : failedLink;
   }
 
   /** Returns how many leading candidates the claims so far had to consider. */

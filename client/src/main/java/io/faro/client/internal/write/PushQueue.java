@@ -145,26 +145,26 @@ final class PushQueue {
   }
 
   /**
-   * Returns how late the server is, or recently was. A wait for a credit makes only redirects
-   * overdue, so that an overloaded fleet does not scatter its groups.
+   * Returns how late the server is, or recently was. While many servers are congested, a wait for a
+   * credit makes only redirects overdue, so that an overloaded fleet does not scatter its groups.
    */
   Delay getDelay() {
-    Delay delay = getPushDelay().max(link.getActivity().getRecentPushDelay());
-    if (creditRequestNanos != 0) {
-      Delay creditDelay = sender.classifyCreditDelay(creditRequestNanos);
-      delay = delay.max(creditDelay == Delay.OVERDUE && !redirected ? Delay.LATE : creditDelay);
-    }
+    Delay delay = getPushDelay().max(getCreditDelay()).max(link.getActivity().getRecentPushDelay());
     boolean remembered =
         delayedConnection == link.getConnection()
             && !context.hasElapsed(rememberedDelayNanos, FailureDetector.MEMORY);
     return remembered ? delay.max(rememberedDelay) : delay;
   }
 
-  /** Keeps later slices away from a server whose late push was replaced by another server's. */
+  /** Keeps later slices away from a server whose late copy was replaced by another server's. */
   void recordBypass() {
     Delay delay = getPushDelay();
     if (delay != Delay.NONE) {
       link.getActivity().recordSlowPush(delay);
+    }
+    // The turn for credits is the application's own.
+    if (!redirected && getCreditDelay() == Delay.OVERDUE) {
+      rememberDelay(Delay.OVERDUE);
     }
   }
 
@@ -205,11 +205,20 @@ final class PushQueue {
     grantBytes = byteCount;
     congested = needsCredit;
     grantNanos = context.getNanos();
+    context.detector().recordCongestion(link, needsCredit);
   }
 
   private Delay getPushDelay() {
     Push oldest = pushes.peekFirst();
     return oldest == null ? Delay.NONE : sender.classifyDelay(oldest.startNanos, oldest.sync);
+  }
+
+  private Delay getCreditDelay() {
+    Delay delay =
+        creditRequestNanos == 0 ? Delay.NONE : sender.classifyCreditDelay(creditRequestNanos);
+    return delay == Delay.OVERDUE && !redirected && !context.detector().isCongestionRare()
+        ? Delay.LATE
+        : delay;
   }
 
   private void rememberDelay(Delay delay) {
