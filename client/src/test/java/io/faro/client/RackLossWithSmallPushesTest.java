@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** With pushes of 2 KiB, the smallest send limit carries one attempt in four round trips. */
 class RackLossWithSmallPushesTest extends RackLossTestBase {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,31 @@ class ReplicaSelectionTest extends ClientTestBase {
     long storedBytes = getServer(1).blocks.stream().mapToLong(block -> block.capacity()).sum();
     long servedBytes = servers.stream().mapToLong(server -> server.servedBytes).sum();
     assertThat((double) servedBytes / (reads.size() * storedBytes)).isBetween(1.0, 1.05);
+  }
+
+  /** Neither disk is fast enough for the refund of a hedge. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesASlowDiskForAFasterOne(boolean restartsFirst) {
+    LongStream.range(1, 20).forEach(attemptId -> commitAttempt(attemptId, 3000));
+    servers.forEach(server -> server.holdsReads = true);
+    getServer(2).queuedDiskBytes = 1 << 20;
+    if (restartsFirst) {
+      getServer(2).stop();
+      scheduler.schedule(Duration.ofSeconds(20), getServer(2)::start);
+    }
+    RecordedRead read = startRead(client);
+
+    for (int step = 1; step < 1000 && !read.result.isDone(); step++) {
+      scheduler.runFor(Duration.ofMillis(600));
+      getServer(2).advanceReadQueue();
+      if (step % 8 == 0) {
+        getServer(1).advanceReadQueue();
+      }
+    }
+
+    assertComplete(read, Duration.ZERO);
+    assertThat(getServer(1).requestedFetchCount).isLessThan(getServer(2).requestedFetchCount / 4);
   }
 
   @Test

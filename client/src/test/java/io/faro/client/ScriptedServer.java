@@ -90,6 +90,7 @@ final class ScriptedServer {
   int probeCount;
   int subscriptionCount;
   int locateCount;
+  int requestedFetchCount;
   int diskReadCount;
   long servedBytes;
   String host;
@@ -404,6 +405,7 @@ final class ScriptedServer {
   }
 
   private void admitFetch(Call<FetchRangesRequest, FetchResponse> call) {
+    requestedFetchCount++;
     if (hasStalledDisk && call.getRequest().getFailOnStall()) {
       throw new RpcException(ErrorCode.ERROR_CODE_UNAVAILABLE, "stalled read");
     }

@@ -5,6 +5,7 @@ import java.time.Duration;
 /** What the calls of all applications have shown of one server. Confined to the client's loop. */
 public final class LinkActivity {
   private final ClientContext context;
+  private final ReadRate readRate = new ReadRate();
   private int pendingCallCount;
   private int readerCount;
   private Delay pushDelay = Delay.NONE;
@@ -38,6 +39,21 @@ public final class LinkActivity {
 
   public boolean isSlowForReads() {
     return !context.clock().hasElapsed(slowReadNanos, FailureDetector.MEMORY);
+  }
+
+  /**
+   * Records a fetch from the server's disks that began at {@code startNanos}, and has just ended.
+   */
+  public void recordDiskFetch(long byteCount, long startNanos) {
+    readRate.recordFetch(byteCount, startNanos, context.clock().getNanos());
+  }
+
+  public void recordCancelledFetch(long byteCount, long startNanos) {
+    readRate.recordCancelledFetch(byteCount, startNanos, context.clock().getNanos());
+  }
+
+  public boolean hasMuchSlowerDisksThan(LinkActivity other) {
+    return readRate.isMuchLowerThan(other.readRate, context.clock().getNanos());
   }
 
   /** Makes writers prefer other servers for a while, or until the server reconnects. */

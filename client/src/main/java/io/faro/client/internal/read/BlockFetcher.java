@@ -4,7 +4,9 @@ import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
+import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.HedgePolicy;
+import io.faro.client.internal.connection.LinkActivity;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.core.Durability;
@@ -13,6 +15,7 @@ import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -62,6 +65,7 @@ final class BlockFetcher {
   private final BlockLocator locator;
   private final Listener listener;
   private final List<Transfer> transfers = new ArrayList<>();
+  private final Map<Integer, Long> leaveNanosByServerId = new HashMap<>();
   private boolean closed;
 
   BlockFetcher(
@@ -134,7 +138,7 @@ final class BlockFetcher {
         continue;
       }
       listener.onSlowServer(original.link.getServerId());
-      ServerLink link = findOtherHolder(transfer, original.link);
+      ServerLink link = findHedgeServer(transfer, original.link);
       if (link != null && hedging.tryStartHedge(transfer.getMaxBytes(), ageNanos)) {
         transfer.hedge = startFetch(transfer, link, false);
       }
@@ -191,34 +195,50 @@ final class BlockFetcher {
         context.clock().getNanos());
   }
 
-  /** Returns a server that shares a list of the transfer's first stream with {@code slowLink}. */
-  private @Nullable ServerLink findOtherHolder(Transfer transfer, ServerLink slowLink) {
-    int[] streams = {transfer.window.getStream(transfer.slots.nextSetBit(0))};
-    for (SearchTarget target : SearchTarget.listTargets(handle, table.getRequest(), streams)) {
-      List<ServerLink> holders = target.listHolders(servers);
-      for (ServerLink link : holders.contains(slowLink) ? holders : List.<ServerLink>of()) {
-        if (!link.isReadable()) {
-          link.probeIfDue();
-        } else if (!transfer.askedLinks.contains(link)) {
-          return link;
-        }
-      }
-    }
-    return null;
+  /** Returns the available servers that share a list of {@code stream} with {@code slowLink}. */
+  private List<ServerLink> listOtherHolders(int stream, ServerLink slowLink) {
+    List<ServerLink> others =
+        SearchTarget.listTargets(handle, table.getRequest(), new int[] {stream}).stream()
+            .map(target -> target.listHolders(servers))
+            .filter(holders -> holders.contains(slowLink))
+            .flatMap(List::stream)
+            .filter(link -> link != slowLink)
+            .toList();
+    others.stream().filter(link -> !link.isReadable()).forEach(ServerLink::probeIfDue);
+    return others.stream().filter(ServerLink::isReadable).toList();
+  }
+
+  /** A hedge at a server with much slower disks would only use up the budget. */
+  private @Nullable ServerLink findHedgeServer(Transfer transfer, ServerLink slowLink) {
+    int stream = transfer.window.getStream(transfer.slots.nextSetBit(0));
+    return listOtherHolders(stream, slowLink).stream()
+        .filter(link -> !transfer.askedLinks.contains(link))
+        .filter(link -> !link.getActivity().hasMuchSlowerDisksThan(slowLink.getActivity()))
+        .findFirst()
+        .orElse(null);
   }
 
   private void onFetched(Transfer transfer, RangeFetch fetch, ReceivedBlocks payload) {
+    int stream = transfer.window.getStream(transfer.slots.nextSetBit(0));
     int addedCount = transfer.window.addBlocks(payload);
     payload.release();
     transfer.slots.and(transfer.window.missingSlots);
-    long latencyNanos = context.clock().getNanos() - fetch.startNanos;
+    long latencyNanos = context.clock().getNanosSince(fetch.startNanos);
     hedging.recordResponse(payload.getByteCount(), latencyNanos);
+    boolean fast = hedging.isFast(latencyNanos);
     RangeFetch original = transfer.original;
-    removeFetch(transfer, fetch, addedCount == 0 || hedging.isFast(latencyNanos));
+    ServerLink slowLink =
+        original != null
+                && transfer.slots.isEmpty()
+                && compareSpeeds(
+                    original, transfer.hedge, fetch, payload.getByteCount(), stream, fast)
+            ? original.link
+            : null;
+    removeFetch(transfer, fetch, addedCount == 0 || fast || slowLink != null);
     if (transfer.slots.isEmpty()) {
       endTransfer(transfer);
-      if (original != null && original != fetch && hedging.isFast(latencyNanos)) {
-        leaveSlowServer(original.link);
+      if (slowLink != null) {
+        leaveServer(slowLink);
       }
     } else if (fetch == original) {
       endTransfer(transfer);
@@ -233,11 +253,48 @@ final class BlockFetcher {
         fetch.link.getServerId(), payload.getByteCount(), payload.getBlockCount() - addedCount);
   }
 
-  /** A server that is slow to send from its memory has a slow link or process. */
-  private void leaveSlowServer(ServerLink link) {
-    if (locator.hasOnlyCachedBlocks(link.getServerId())) {
-      link.getActivity().recordSlowRead();
-      table.removeServer(link.getServerId());
+  /**
+   * Records the speeds that {@code winner} shows, which is {@code original} or {@code hedge}.
+   * Returns whether another holder of {@code stream} is much faster than the server of {@code
+   * original}.
+   */
+  private boolean compareSpeeds(
+      RangeFetch original,
+      @Nullable RangeFetch hedge,
+      RangeFetch winner,
+      int byteCount,
+      int stream,
+      boolean fast) {
+    LinkActivity activity = original.link.getActivity();
+    boolean hedgeWon = winner != original;
+    if (locator.hasOnlyCachedBlocks(original.link.getServerId())) {
+      // A server that is slow to send from its memory has a slow link or process.
+      if (hedgeWon && fast) {
+        activity.recordSlowRead();
+      }
+      return hedgeWon && fast;
+    }
+    winner.link.getActivity().recordDiskFetch(byteCount, winner.startNanos);
+    RangeFetch loser = hedgeWon ? original : hedge;
+    if (loser != null) {
+      loser.link.getActivity().recordCancelledFetch(byteCount, loser.startNanos);
+    }
+    return (hedgeWon || !fast)
+        && handle.getDurability() == Durability.REPLICATED
+        && listOtherHolders(stream, original.link).stream()
+            .anyMatch(other -> activity.hasMuchSlowerDisksThan(other.getActivity()));
+  }
+
+  /**
+   * The search selects the server again if no other has the blocks, so this is not repeated soon.
+   */
+  private void leaveServer(ServerLink link) {
+    int serverId = link.getServerId();
+    if (context
+        .clock()
+        .hasElapsed(leaveNanosByServerId.getOrDefault(serverId, 0L), FailureDetector.MEMORY)) {
+      leaveNanosByServerId.put(serverId, context.clock().getNanos());
+      table.removeServer(serverId);
       locator.startPass();
     }
   }

@@ -1,6 +1,7 @@
 package io.faro.client.internal.read;
 
 import io.faro.client.internal.connection.CandidateList;
+import io.faro.client.internal.connection.LinkActivity;
 import io.faro.client.internal.connection.ServerLink;
 import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.ServerWatch;
@@ -30,6 +31,8 @@ final class SearchRound {
 
   /** How long a hinted candidate's opening connection delays a disk read or a wider search. */
   private static final Duration HOLDER_CONNECT_WAIT = Duration.ofMillis(500);
+
+  private static final int SUSPECTED_PENALTY = 2;
 
   /** The targets to send to one server. */
   static final class Query {
@@ -138,6 +141,7 @@ final class SearchRound {
     if (connectingHolder != null) {
       connectingServer = connectingHolder;
     } else if (!diskCandidates.isEmpty()) {
+      removeSlowCandidates(diskCandidates);
       ServerLink link = Collections.min(diskCandidates, DiskCandidate.ORDER).link;
       boolean isHolder = target.listHolders(servers).contains(link);
       addQuery(link, target, false, isHolder && !history.hasResponded(target, link));
@@ -202,6 +206,17 @@ final class SearchRound {
     }
   }
 
+  /** A short queue is no advantage on a disk that is several times slower. */
+  private static void removeSlowCandidates(List<DiskCandidate> candidates) {
+    List<LinkActivity> rivals =
+        candidates.stream()
+            .filter(c -> c.penalty < SUSPECTED_PENALTY)
+            .map(c -> c.link.getActivity())
+            .toList();
+    candidates.removeIf(
+        c -> rivals.stream().anyMatch(c.link.getActivity()::hasMuchSlowerDisksThan));
+  }
+
   /** The disks of a draining server are busy with its flush. Equal servers share the reads. */
   private DiskCandidate newDiskCandidate(
       SearchTarget target, ServerLink link, SearchHistory.@Nullable UncachedAnswer answer) {
@@ -209,7 +224,7 @@ final class SearchRound {
         link.getActivity().isSlowForReads() || history.hasFailed(link.getServerId());
     return new DiskCandidate(
         link,
-        (suspected ? 2 : 0) + (link.isWritable() ? 0 : 1),
+        (suspected ? SUSPECTED_PENALTY : 0) + (link.isWritable() ? 0 : 1),
         answer == null ? 0 : answer.queuedDiskBytes(),
         answer == null ? 0 : Hashing.combine(target.hash, link.getServerId()));
   }

@@ -1,6 +1,5 @@
 package io.faro.client.internal.write;
 
-import java.util.stream.IntStream;
 import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.Delay;
 import io.faro.client.internal.connection.FailureDetector;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +53,16 @@ final class CopySelector {
     copies.forEach(copy -> claimedLinks.add(copy.link));
   }
 
-  /** Returns the first considered server that was draining or down, unless a slow one is passed too. */
+  /**
+   * Returns the first considered server that was draining or down, unless a slow one is passed too.
+   */
   @Nullable ServerLink getFailedLink() {
     boolean passesSlowServer =
         failedLink != null
             && IntStream.range(0, candidates.getPrimaryCount())
-                .anyMatch(index -> getLink(index).isWritable() && getQueue(index).getDelay() == Delay.OVERDUE);
+                .anyMatch(
+                    index ->
+                        getLink(index).isWritable() && getQueue(index).getDelay() == Delay.OVERDUE);
     return passesSlowServer ? null : failedLink;
   }
 
