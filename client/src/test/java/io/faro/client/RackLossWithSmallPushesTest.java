@@ -18,7 +18,6 @@ class RackLossWithSmallPushesTest extends RackLossTestBase {
   }
 
   @Test
-  @ExpectedToFail("see journal/bug-rack-loss-with-latency.md")
   void savesALoadAboveTheSmallestSendLimitInTime() {
     assertSteadyLoadIsSavedInTime(Duration.ofMillis(300));
   }

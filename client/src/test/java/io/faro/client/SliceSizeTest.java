@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With the default settings, whose buffers hold several of the largest blocks. */
 class SliceSizeTest extends ClientTestBase {
@@ -77,6 +79,16 @@ class SliceSizeTest extends ClientTestBase {
     commitAttempt(0, 6 << 20);
 
     assertThat(getServer(1).pushes).anyMatch(push -> getByteCount(push) > 1 << 20);
+  }
+
+  /** 32 KiB in each round trip would take 400 round trips. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 800})
+  void growsTheWindowOnALongRoundTrip(int latencyMillis) {
+    startCluster(3);
+    servers.forEach(server -> network.addLatency(server.host, Duration.ofMillis(latencyMillis)));
+
+    await(startAttempt(0, 2 << 20), Duration.ofMillis(40L * latencyMillis));
   }
 
   @Test

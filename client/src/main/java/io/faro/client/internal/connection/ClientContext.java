@@ -24,6 +24,7 @@ public record ClientContext(
     FailureDetector detector,
     RecoveryBudget budget,
     HedgePolicy pushHedging,
+    Uplink uplink,
     PendingFutures pendingFutures,
     long originNanos) {
   public static ClientContext create(
@@ -49,6 +50,7 @@ public record ClientContext(
         new FailureDetector(clock),
         budget,
         new HedgePolicy(budget, RecoveryBudget.Purpose.WRITE_HEDGE),
+        new Uplink(),
         new PendingFutures(),
         originNanos);
   }

@@ -4,6 +4,9 @@ import java.time.Duration;
 
 /** What the calls of all applications have shown of one server. Confined to the client's loop. */
 public final class LinkActivity {
+  /** A longer round trip is taken for a queue. */
+  private static final long MAX_ROUND_TRIP_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final ClientContext context;
   private final ReadRate readRate = new ReadRate();
   private int pendingCallCount;
@@ -14,6 +17,8 @@ public final class LinkActivity {
   private long responseNanos;
   private long slowReadNanos;
   private long slowPushNanos;
+  private long roundTripNanos;
+  private long roundTripSampleNanos;
 
   // In real time.
   private long aliveNanos;
@@ -67,6 +72,23 @@ public final class LinkActivity {
             || context.clock().hasElapsed(slowPushNanos, FailureDetector.MEMORY)
         ? Delay.NONE
         : pushDelay;
+  }
+
+  /** Returns the latency of the path without this client's own queue; 0 until it is measured. */
+  public long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /**
+   * Any {@code latencyNanos} may lower the round trip. Only an {@code unqueued} one may raise it,
+   * once no lower one has been seen for a while.
+   */
+  public void recordLatency(long latencyNanos, boolean unqueued) {
+    if (latencyNanos <= roundTripNanos
+        || (unqueued && context.clock().hasElapsed(roundTripSampleNanos, FailureDetector.MEMORY))) {
+      roundTripNanos = Math.min(latencyNanos, MAX_ROUND_TRIP_NANOS);
+      roundTripSampleNanos = context.clock().getNanos();
+    }
   }
 
   /** Keeps the connection from being closed as idle, until {@link #removeReader}. */

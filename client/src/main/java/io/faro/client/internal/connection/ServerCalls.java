@@ -1,8 +1,11 @@
 package io.faro.client.internal.connection;
 
 import com.google.protobuf.MessageLite;
+import io.faro.transport.Methods;
 import io.faro.transport.auth.Credential;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
+import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.RpcError;
 import io.faro.transport.rpc.Method;
 import io.faro.transport.rpc.Reply;
@@ -62,6 +65,22 @@ public final class ServerCalls {
         Unpooled.EMPTY_BUFFER,
         ServerCalls::discardPayload,
         onSuccess,
+        onFailure);
+  }
+
+  /** Asks for the server's phase, and measures the round trip. */
+  void ping(ServerLink link, Consumer<PhaseNotice> onSuccess, Consumer<RpcException> onFailure) {
+    long startNanos = context.clock().getNanos();
+    boolean unqueued = context.uplink().isIdle();
+    link.getActivity().recordPing();
+    callWithoutTimeout(
+        link,
+        Methods.GET_PHASE,
+        Empty.getDefaultInstance(),
+        notice -> {
+          link.getActivity().recordLatency(context.clock().getNanosSince(startNanos), unqueued);
+          onSuccess.accept(notice);
+        },
         onFailure);
   }
 

@@ -3,7 +3,6 @@ package io.faro.client.internal.connection;
 import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.Credential;
-import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.rpc.Notification;
@@ -163,11 +162,8 @@ final class ServerConnection {
   }
 
   private void requestPhase(int startGeneration, ServerCalls calls) {
-    link.recordPing();
-    calls.callWithoutTimeout(
+    calls.ping(
         link,
-        Methods.GET_PHASE,
-        Empty.getDefaultInstance(),
         notice -> {
           if (startGeneration == generation) {
             long ageNanos = getProbeAgeNanos();

@@ -4,8 +4,6 @@ import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.Display;
-import io.faro.transport.Methods;
-import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.PhaseNotice;
 import io.faro.transport.proto.WriteRefusal;
@@ -204,15 +202,8 @@ public final class ServerLink {
    */
   public void pingUnlessSentSince(long nanos) {
     if (activity.getLastPingNanos() < nanos) {
-      recordPing();
       // The periodic probe reads the phase, and handles a failure.
-      pool.getProbeCalls()
-          .callWithoutTimeout(
-              this,
-              Methods.GET_PHASE,
-              Empty.getDefaultInstance(),
-              notice -> notifyWatches(),
-              failure -> {});
+      pool.getProbeCalls().ping(this, notice -> notifyWatches(), failure -> {});
     }
   }
 
@@ -261,10 +252,6 @@ public final class ServerLink {
 
   void removeWatch(ServerWatch watch) {
     watches.remove(watch);
-  }
-
-  void recordPing() {
-    activity.recordPing();
   }
 
   void updateMember(Member current) {

@@ -324,7 +324,7 @@ final class PushQueue {
 
   private void finishPush(Push push, boolean acknowledged) {
     pushes.remove(push);
-    sender.finishPush(push, acknowledged);
+    sender.finishPush(link, push, acknowledged);
     sender.scheduleSend(this);
   }
 

@@ -153,17 +153,21 @@ final class PushSender {
 
   Push startPush(int byteCount, boolean sync) {
     countedBytes += byteCount;
+    context.uplink().addBytes(byteCount);
     Push push = new Push(byteCount, sync, context.clock().getNanos(), countedBytes);
     countedPushes.add(push);
     return push;
   }
 
-  void finishPush(Push push, boolean acknowledged) {
+  void finishPush(ServerLink link, Push push, boolean acknowledged) {
+    context.uplink().addBytes(-push.byteCount);
     countedBytes -= countedPushes.remove(push) ? push.byteCount : 0;
     if (acknowledged) {
       long latencyNanos = computeAgeNanos(push.startNanos, push.sync);
       hedgePolicy.recordResponse(push.byteCount, latencyNanos);
-      limit.recordAcknowledgement(push.byteCount, latencyNanos, push.inFlightBytes);
+      link.getActivity().recordLatency(context.clock().getNanosSince(push.startNanos), false);
+      limit.recordAcknowledgement(
+          push.byteCount, latencyNanos, link.getActivity().getRoundTripNanos(), push.inFlightBytes);
     }
   }
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * The limit on an application's bytes in flight, which keeps its pushes from queuing on the
  * client's own link. In one round trip it doubles if pushes are fast, and is otherwise scaled to
- * what would have taken {@link #TARGET_LATENCY}. Not thread-safe.
+ * what would have taken {@link #TARGET_LATENCY} longer than the round trip. Not thread-safe.
  */
 final class SendLimit {
   /** Half the age at which a push is hedged. */
@@ -37,7 +37,7 @@ final class SendLimit {
 
   /**
    * Returns the part that one server may take: the half that two copies leave to each, once as much
-   * has been acknowledged within {@link #TARGET_LATENCY}.
+   * has been acknowledged in time.
    */
   long getServerBytes() {
     return Math.min(limitBytes / 2, FIRST_SERVER_BYTES + timelyBytes);
@@ -48,8 +48,10 @@ final class SendLimit {
    *
    * @param inFlightBytes the bytes in flight when the push was sent, including its own
    */
-  void recordAcknowledgement(long byteCount, long latencyNanos, long inFlightBytes) {
-    double factor = Math.min(2, (double) TARGET_LATENCY.toNanos() / Math.max(1, latencyNanos));
+  void recordAcknowledgement(
+      long byteCount, long latencyNanos, long roundTripNanos, long inFlightBytes) {
+    double targetNanos = TARGET_LATENCY.toNanos() + roundTripNanos;
+    double factor = Math.min(2, targetNanos / Math.max(1, latencyNanos));
     timelyBytes += factor < 1 ? 0 : byteCount;
     if (factor < 1 || 4 * inFlightBytes >= limitBytes) {
       limitBytes = Math.max(minLimitBytes, limitBytes + (long) (byteCount * (factor - 1)));
