@@ -7,22 +7,28 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The rules by which the copies of one slice make it saved. */
+/** The copies of one slice, and the rules by which they make it saved. */
 final class Copies {
-  private Copies() {}
+  /** Only the {@link Slice} changes it. */
+  final List<Copy> list = new ArrayList<>(2);
+
+  private final boolean usesDisk;
+
+  Copies(boolean usesDisk) {
+    this.usesDisk = usesDisk;
+  }
 
   /**
-   * Returns whether the servers of a {@linkplain #isPair pair} have acknowledged while both were
-   * alive. Lost copies must have been removed.
+   * Returns whether a disk has acknowledged a slice of that durability, or else the servers of a
+   * {@linkplain #isPair pair} have while both were alive. Lost copies must have been removed.
    */
-  static boolean hasAcknowledgedPair(List<Copy> copies) {
-    for (Copy copy : copies) {
-      if (copy.state != State.ACKNOWLEDGED) {
-        continue;
-      }
-      for (Copy other : copies) {
-        if (other.state == State.ACKNOWLEDGED
-            && isPair(copy, other)
+  boolean areSaved() {
+    if (usesDisk) {
+      return hasDiskAcknowledgement();
+    }
+    for (Copy copy : list) {
+      for (Copy other : list) {
+        if (isAcknowledgedPair(copy, other)
             && copy.isConfirmedFor(other)
             && other.isConfirmedFor(copy)) {
           return true;
@@ -33,22 +39,19 @@ final class Copies {
   }
 
   /** Probes the servers whose acknowledgements need a later sign of life to count. */
-  static void probeUnconfirmed(List<Copy> copies) {
-    for (Copy copy : copies) {
-      for (Copy other : copies) {
-        if (copy.state == State.ACKNOWLEDGED
-            && other.state == State.ACKNOWLEDGED
-            && isPair(copy, other)
-            && !copy.isConfirmedFor(other)) {
+  void probeUnconfirmed() {
+    for (Copy copy : list) {
+      for (Copy other : list) {
+        if (isAcknowledgedPair(copy, other) && !copy.isConfirmedFor(other)) {
           copy.link.pingUnlessSentSince(other.getEarliestConfirmationNanos());
         }
       }
     }
   }
 
-  static List<Holder> listHolders(List<Copy> copies) {
+  List<Holder> listHolders() {
     List<Holder> holders = new ArrayList<>(2);
-    for (Copy copy : copies) {
+    for (Copy copy : list) {
       holders.add(copy.holder);
       if (copy.forwardedCopy != null) {
         holders.add(copy.forwardedCopy.holder);
@@ -57,28 +60,54 @@ final class Copies {
     return holders;
   }
 
-  static boolean hasSyncCopy(List<Copy> copies) {
-    return copies.stream().anyMatch(copy -> copy.sync);
-  }
-
-  static boolean hasDiskAcknowledgement(List<Copy> copies) {
-    return copies.stream().anyMatch(copy -> copy.sync && copy.state == State.ACKNOWLEDGED);
-  }
-
-  /** Returns how many of {@code requiredCount} copies those that match {@code filter} lack. */
-  static int countMissing(List<Copy> copies, int requiredCount, Predicate<Copy> filter) {
-    List<Copy> countedCopies = new ArrayList<>(2);
-    for (Copy copy : copies) {
+  boolean hasAny(Predicate<Copy> filter) {
+    for (Copy copy : list) {
       if (filter.test(copy)) {
-        if (requiredCount == 1
-            || copy.forwardedCopy != null
-            || countedCopies.stream().anyMatch(other -> isPair(copy, other))) {
-          return 0;
-        }
-        countedCopies.add(copy);
+        return true;
       }
     }
-    return countedCopies.isEmpty() ? requiredCount : 1;
+    return false;
+  }
+
+  boolean hasSyncCopy() {
+    return hasAny(copy -> copy.sync);
+  }
+
+  boolean hasDiskAcknowledgement() {
+    return hasAny(copy -> copy.sync && copy.state == State.ACKNOWLEDGED);
+  }
+
+  /** Returns how many more copies the slice needs. */
+  int countMissing() {
+    if (list.isEmpty()) {
+      return usesDisk ? 1 : 2;
+    }
+    for (Copy copy : list) {
+      for (Copy other : list) {
+        if (usesDisk || copy.forwardedCopy != null || isPair(copy, other)) {
+          return 0;
+        }
+      }
+    }
+    return 1;
+  }
+
+  Copies select(Predicate<Copy> filter) {
+    Copies selected = new Copies(usesDisk);
+    list.stream().filter(filter).forEach(selected.list::add);
+    return selected;
+  }
+
+  static boolean areSeparated(ServerLink first, ServerLink second, boolean allowsSameRack) {
+    return allowsSameRack
+        ? first.getMember().domain() != second.getMember().domain()
+        : first.isIndependentOf(second);
+  }
+
+  private static boolean isAcknowledgedPair(Copy first, Copy second) {
+    return first.state == State.ACKNOWLEDGED
+        && second.state == State.ACKNOWLEDGED
+        && isPair(first, second);
   }
 
   /**
@@ -87,11 +116,5 @@ final class Copies {
    */
   private static boolean isPair(Copy first, Copy second) {
     return areSeparated(first.link, second.link, first.sync || second.sync);
-  }
-
-  static boolean areSeparated(ServerLink first, ServerLink second, boolean allowsSameRack) {
-    return allowsSameRack
-        ? first.getMember().domain() != second.getMember().domain()
-        : first.isIndependentOf(second);
   }
 }

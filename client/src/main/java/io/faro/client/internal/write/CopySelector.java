@@ -25,6 +25,19 @@ import org.jspecify.annotations.Nullable;
 final class CopySelector {
   static final int NONE = -1;
 
+  /** The candidates for a missing copy, in the order of preference. */
+  private enum Tier {
+    TIMELY_PRIMARY,
+    LATE_PRIMARY,
+    /** The slice waits for its answer, which keeps a group on three servers. */
+    UNDECIDED_PRIMARY,
+    SPARE,
+    ANY_SERVER,
+    UNDECIDED_SERVER
+  }
+
+  private static final List<Tier> TIERS = List.of(Tier.values());
+
   private final CandidateList candidates;
   private final Function<ServerLink, PushQueue> queues;
   private final ServerWatch watch;
@@ -41,7 +54,7 @@ final class CopySelector {
       CandidateList candidates,
       Function<ServerLink, PushQueue> queues,
       ServerWatch watch,
-      List<Copy> copies,
+      Copies copies,
       boolean allowsSameRack,
       FailureDetector detector) {
     this.candidates = candidates;
@@ -49,8 +62,8 @@ final class CopySelector {
     this.watch = watch;
     this.allowsSameRack = allowsSameRack;
     this.detector = detector;
-    this.hasDiskAcknowledgement = Copies.hasDiskAcknowledgement(copies);
-    copies.forEach(copy -> claimedLinks.add(copy.link));
+    this.hasDiskAcknowledgement = copies.hasDiskAcknowledgement();
+    copies.list.forEach(copy -> claimedLinks.add(copy.link));
   }
 
   /**
@@ -73,52 +86,19 @@ final class CopySelector {
 
   /**
    * Returns the index of the candidate for a missing copy, or {@link #NONE}. If that candidate is
-   * not {@link #isReady}, the slice must wait for its answer. A spare is used only once every
-   * primary is known to be unavailable or overdue, which keeps a group on three servers. An
-   * isolated server may have been removed from the cluster, so it is the last choice.
+   * not {@link #isReady}, the slice must wait for its answer. An isolated server may have been
+   * removed from the cluster, so it is the last choice.
    *
    * @param awaitsRechecks whether to wait for the recheck of a server that was down
    */
   int claimCandidate(boolean awaitsRechecks) {
-    int index = claimBestCandidate(awaitsRechecks);
-    if (index == NONE && skippedIsolated && !allowsIsolated) {
-      allowsIsolated = true;
-      return claimBestCandidate(awaitsRechecks);
+    for (Tier tier : TIERS) {
+      int index = claimFirst(getDepth(tier), other -> isInTier(other, tier, awaitsRechecks));
+      if (index != NONE) {
+        return index;
+      }
     }
-    return index;
-  }
-
-  private int claimBestCandidate(boolean awaitsRechecks) {
-    int primaryCount = candidates.getPrimaryCount();
-    IntPredicate isUndecided =
-        index ->
-            isAwaited(index)
-                || getLink(index).isProbeDeferred()
-                || (awaitsRechecks && getLink(index).isRechecking());
-    int index =
-        claimFirst(primaryCount, acceptsCopy(Delay.NONE).or(isConnecting(ServerLink.CONNECT_WAIT)));
-    if (index == NONE) {
-      index = claimFirst(primaryCount, acceptsCopy(Delay.LATE));
-    }
-    if (index == NONE) {
-      index = claimFirst(primaryCount, isUndecided);
-    }
-    IntPredicate isOpening =
-        other ->
-            isUnconfirmed(other) && !detector.isSuspected(getLink(other), ServerLink.PING_INTERVAL);
-    if (index == NONE) {
-      index =
-          claimFirst(
-              candidates.getSpareLimit(),
-              acceptsCopy(Delay.LATE).or(isOpening).and(candidates::isEligibleSpare));
-    }
-    if (index == NONE) {
-      index = claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE).or(isOpening));
-    }
-    if (index == NONE) {
-      index = claimFirst(candidates.size(), isUndecided);
-    }
-    return index;
+    return tryAllowIsolated() ? claimCandidate(awaitsRechecks) : NONE;
   }
 
   /**
@@ -144,16 +124,16 @@ final class CopySelector {
     Duration maxQuietTime = Collections.max(List.of(age, ServerLink.PING_INTERVAL));
     int claimedIndex =
         claimFirst(
-            delay == Delay.OVERDUE ? candidates.getSpareLimit() : candidates.getPrimaryCount(),
-            acceptsCopy(Delay.NONE)
-                .and(candidates::isEligibleSpare)
-                .and(index -> !excluded.test(getLink(index)))
-                .and(index -> !getQueue(index).isCongested())
-                .and(this::checkResponsive)
-                .and(index -> !getLink(index).getActivity().isQuietFor(maxQuietTime))
-                .or(isConnecting(ServerLink.CONNECT_WAIT)));
-    if (claimedIndex == NONE && delay == Delay.OVERDUE && skippedIsolated && !allowsIsolated) {
-      allowsIsolated = true;
+            getDepth(delay == Delay.OVERDUE ? Tier.SPARE : Tier.TIMELY_PRIMARY),
+            index ->
+                (acceptsCopy(index, Delay.NONE)
+                        && candidates.isEligibleSpare(index)
+                        && !excluded.test(getLink(index))
+                        && !getQueue(index).isCongested()
+                        && checkResponsive(index)
+                        && !getLink(index).getActivity().isQuietFor(maxQuietTime))
+                    || getLink(index).isConnecting(ServerLink.CONNECT_WAIT));
+    if (claimedIndex == NONE && delay == Delay.OVERDUE && tryAllowIsolated()) {
       return claimReplacement(delay, age, excluded);
     }
     return claimedIndex != NONE && isReady(claimedIndex) ? claimedIndex : NONE;
@@ -163,9 +143,37 @@ final class CopySelector {
   int findAnyCandidate() {
     claimedLinks.clear();
     allowsIsolated = false;
-    int index = claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE));
-    allowsIsolated = true;
-    return index == NONE ? claimFirst(candidates.size(), acceptsCopy(Delay.OVERDUE)) : index;
+    IntPredicate isAvailable = index -> acceptsCopy(index, Delay.OVERDUE);
+    int index = claimFirst(candidates.size(), isAvailable);
+    return index == NONE && tryAllowIsolated() ? claimFirst(candidates.size(), isAvailable) : index;
+  }
+
+  private int getDepth(Tier tier) {
+    return switch (tier) {
+      case TIMELY_PRIMARY, LATE_PRIMARY, UNDECIDED_PRIMARY -> candidates.getPrimaryCount();
+      case SPARE -> candidates.getSpareLimit();
+      case ANY_SERVER, UNDECIDED_SERVER -> candidates.size();
+    };
+  }
+
+  private boolean isInTier(int index, Tier tier, boolean awaitsRechecks) {
+    ServerLink link = getLink(index);
+    return switch (tier) {
+      case TIMELY_PRIMARY ->
+          acceptsCopy(index, Delay.NONE) || link.isConnecting(ServerLink.CONNECT_WAIT);
+      case LATE_PRIMARY -> acceptsCopy(index, Delay.LATE);
+      case SPARE ->
+          (acceptsCopy(index, Delay.LATE) || isOpening(index)) && candidates.isEligibleSpare(index);
+      case ANY_SERVER -> acceptsCopy(index, Delay.OVERDUE) || isOpening(index);
+      case UNDECIDED_PRIMARY, UNDECIDED_SERVER ->
+          isAwaited(index) || link.isProbeDeferred() || (awaitsRechecks && link.isRechecking());
+    };
+  }
+
+  private boolean tryAllowIsolated() {
+    boolean changes = skippedIsolated && !allowsIsolated;
+    allowsIsolated |= changes;
+    return changes;
   }
 
   /**
@@ -191,6 +199,10 @@ final class CopySelector {
 
   private boolean isUnconfirmed(int index) {
     return !getLink(index).hasFailed() && !isReady(index);
+  }
+
+  private boolean isOpening(int index) {
+    return isUnconfirmed(index) && !detector.isSuspected(getLink(index), ServerLink.PING_INTERVAL);
   }
 
   private boolean isAwaited(int index) {
@@ -219,15 +231,10 @@ final class CopySelector {
     return true;
   }
 
-  private IntPredicate acceptsCopy(Delay maxDelay) {
-    return index ->
-        isReady(index)
-            && getQueue(index).isAvailable()
-            && getQueue(index).getDelay().isAtMost(maxDelay);
-  }
-
-  private IntPredicate isConnecting(Duration maxAge) {
-    return index -> getLink(index).isConnecting(maxAge);
+  private boolean acceptsCopy(int index, Delay maxDelay) {
+    return isReady(index)
+        && getQueue(index).isAvailable()
+        && getQueue(index).getDelay().isAtMost(maxDelay);
   }
 
   private ServerLink getLink(int index) {

@@ -109,7 +109,7 @@ final class GroupQueue {
       pendingBuffers.put(buffer.attempt, buffers);
     }
     slices.add(slice);
-    slice.advance();
+    slice.advanceState();
     scheduleAssignment();
     return slice;
   }
@@ -147,7 +147,7 @@ final class GroupQueue {
       buffers.forEach(SealedBuffer::dropBlocks);
       scheduleAssignment();
     }
-    slices.stream().filter(slice -> slice.belongsTo(attempt)).toList().forEach(Slice::advance);
+    slices.stream().filter(slice -> slice.belongsTo(attempt)).toList().forEach(Slice::advanceState);
   }
 
   /** Drops the blocks of the failed {@code attempt} in all lists. */

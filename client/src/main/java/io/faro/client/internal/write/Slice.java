@@ -5,13 +5,13 @@ import io.faro.client.internal.connection.CandidateList;
 import io.faro.client.internal.connection.ClientContext;
 import io.faro.client.internal.connection.ClientMetrics;
 import io.faro.client.internal.connection.Delay;
-import io.faro.client.internal.connection.FailureDetector;
 import io.faro.client.internal.connection.ServerCalls;
 import io.faro.client.internal.connection.ServerLink;
+import io.faro.client.internal.connection.ServerTable;
 import io.faro.client.internal.connection.ServerWatch;
-import io.faro.client.internal.write.Copy.State;
+import io.faro.client.internal.write.CopyPlanner.Choice;
+import io.faro.client.internal.write.CopyPlanner.Plan;
 import io.faro.core.Durability;
-import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.ErrorCode;
@@ -21,61 +21,49 @@ import io.faro.transport.proto.RecordHoldersRequest;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
-import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Saves some blocks of one attempt and one candidate list, and alone changes their {@link Copy}s.
- * Every event ends in {@link #advance}, which makes all decisions. Confined to the client's loop.
+ * Every event ends in {@link #advanceState}, which applies the decisions of the {@link
+ * CopyPlanner}. Confined to the client's loop.
  */
 final class Slice {
   /** More checksum failures than this are not caused by the network. */
   private static final int MAX_CORRUPT_PUSHES = 5;
 
+  private enum State {
+    /** A copy has no server yet. */
+    SELECTING,
+    PUSHING,
+    SAVED,
+    FAILED
+  }
+
   private final GroupQueue group;
   private final PushSender sender;
+  private final ServerTable servers;
   private final ClientContext context;
   private final CandidateList candidates;
   private final SealedBuffer source;
   private final ByteBuf blocks;
   private final int byteCount;
   private final long sequence;
-  private final long startNanos;
   private final ServerWatch watch;
+  private final Copies copies;
+  private final CopyPlanner planner;
   private final SliceWait wait = new SliceWait();
-  private final List<Copy> copies = new ArrayList<>(2);
 
   /** The queues in whose windows the slice counts. */
   private final List<PushQueue> chargedQueues;
 
-  /** The queues that a copy has left because they were late. */
-  private final List<PushQueue> bypassedQueues = new ArrayList<>(0);
-
+  private State state = State.SELECTING;
   private EventLoop.@Nullable Timer timer;
+  private RepairHashes hashes;
   private long progressNanos;
-
-  /** The start of the slice or, once it has lost a server, of its wait for that server. */
-  private long waitStartNanos;
-
-  /** Whether a server has failed, which puts the copies ahead of ordinary ones. */
-  private boolean lostServer;
-
-  /** A copy in the memory of a server of 0.2.1 counts only if it was sent with this hash. */
-  private int topologyHash;
-
-  /** The pushes' {@code failure_hash}, from the same cluster map. */
-  private int failureHash;
-
-  /** How many leading candidates the last search for a missing copy considered. */
-  private int consideredCount;
-
   private int corruptPushCount;
-  private boolean done;
 
   Slice(
       GroupQueue group,
@@ -85,19 +73,23 @@ final class Slice {
       List<PushQueue> expectedQueues) {
     this.group = group;
     this.sender = sender;
-    this.context = sender.getServers().getContext();
+    this.servers = sender.getServers();
+    this.context = servers.getContext();
     this.candidates = group.getCandidates();
     this.source = source;
     this.blocks = source.takeBlocks(maxBytes);
     this.byteCount = blocks.readableBytes();
     this.sequence = sender.takeSequence();
-    this.startNanos = context.clock().getNanos();
-    this.waitStartNanos = startNanos;
-    this.lostServer = group.tryTakeRedirectBytes(byteCount);
     this.progressNanos = Math.max(source.submitNanos, group.getProgressNanos());
-    this.watch = new ServerWatch(context, this::advance);
+    this.watch = new ServerWatch(context, this::advanceState);
+    this.copies = new Copies(usesDisk());
+    this.planner = new CopyPlanner(sender, candidates, copies, watch);
+    this.hashes = RepairHashes.of(servers.getClusterMap());
     this.chargedQueues = new ArrayList<>(expectedQueues);
     chargedQueues.forEach(queue -> queue.assignBytes(byteCount));
+    if (group.tryTakeRedirectBytes(byteCount)) {
+      planner.tryStartRedirect(context.clock().getNanos());
+    }
   }
 
   int getByteCount() {
@@ -108,37 +100,41 @@ final class Slice {
     return sequence;
   }
 
-  boolean belongsTo(AttemptProgress attempt) {
-    return source.attempt == attempt;
-  }
-
   long getProgressNanos() {
     return progressNanos;
   }
 
+  boolean belongsTo(AttemptProgress attempt) {
+    return source.attempt == attempt;
+  }
+
   boolean isDone() {
-    return done;
+    return state == State.SAVED || state == State.FAILED;
+  }
+
+  boolean usesDisk() {
+    return candidates.getPlacement().durability() == Durability.DISK;
   }
 
   PushSlice toMessage(Copy copy) {
     return PushSlice.newBuilder()
         .setPlacement(candidates.getMessage())
         .setByteCount(byteCount)
-        .addAllHolders(copy.sync ? List.of() : Copies.listHolders(copies))
-        .setTopologyHash(copy.sync ? 0 : topologyHash)
-        .setFailureHash(copy.sync ? 0 : failureHash)
+        .addAllHolders(copy.sync ? List.of() : copies.listHolders())
+        .setTopologyHash(copy.sync ? 0 : hashes.topologyHash())
+        .setFailureHash(copy.sync ? 0 : hashes.failureHash())
         .setForwardServerId(copy.forwardedCopy == null ? 0 : copy.forwardedCopy.link.getServerId())
         .build();
   }
 
   /** Records that {@code copy} has left its queue, and returns a reference to the blocks. */
   ByteBuf startSending(Copy copy, @Nullable RpcConnection connection, boolean usesCredit) {
-    copy.state = State.SENT;
+    copy.state = Copy.State.SENT;
     copy.connection = connection;
     copy.sendNanos = context.clock().getNanos();
     copy.sentForForwarding = copy.forwardedCopy != null;
-    copy.sentTopologyHash = topologyHash;
-    copy.namedHolders = Copies.listHolders(copies);
+    copy.sentTopologyHash = hashes.topologyHash();
+    copy.namedHolders = copies.listHolders();
     if (usesCredit) {
       wait.recordCredit(copy.link);
     }
@@ -151,37 +147,37 @@ final class Slice {
     Copy forwardedCopy = copy.forwardedCopy;
     copy.forwardedCopy = null;
     recordAcknowledgement(copy);
-    if (forwarded && forwardedCopy != null && !done) {
+    if (forwarded && forwardedCopy != null && !isDone()) {
       // The forwarding server was alive after the second acknowledgement.
-      copies.add(forwardedCopy);
+      copies.list.add(forwardedCopy);
       recordAcknowledgement(forwardedCopy);
-      finishSaved();
+      setState(State.SAVED);
     }
     resendIfOutdated(copy);
-    advance();
+    advanceState();
   }
 
   /** The server had no room for {@code copy}. */
   void onRefused(Copy copy) {
-    if (!done) {
+    if (!isDone()) {
       enqueue(copy);
-      advance();
+      advanceState();
     }
   }
 
   void onFailed(Copy copy, RpcException failure) {
-    if (done) {
+    if (isDone()) {
       return;
     }
-    copies.remove(copy);
+    copies.list.remove(copy);
     if (ServerCalls.isPermanent(failure)
         || (failure.getCode() == ErrorCode.ERROR_CODE_CORRUPT_BLOCK
             && ++corruptPushCount >= MAX_CORRUPT_PUSHES)) {
       failAttempt(WriteFailure.ofRefusal(copy.link, failure));
     } else {
       recordLostServer(
-          copy.link, copy.state == State.SENT ? copy.sendNanos : context.clock().getNanos());
-      advance();
+          copy.link, copy.state == Copy.State.SENT ? copy.sendNanos : context.clock().getNanos());
+      advanceState();
     }
   }
 
@@ -189,320 +185,53 @@ final class Slice {
     group.raiseSplitLevel(source.group, splitLevel);
   }
 
-  /** Finishes the slice if it is saved or has failed, and otherwise queues the copies it needs. */
-  void advance() {
-    if (done) {
+  void failAttempt(WriteFailure failure) {
+    if (!isDone()) {
+      source.attempt.fail(failure);
+      setState(State.FAILED);
+      group.dropAttempt(source.attempt);
+    }
+  }
+
+  /** Ends the slice if it is saved or has failed, and otherwise queues the copies that it needs. */
+  void advanceState() {
+    if (isDone()) {
       return;
     }
     if (source.attempt.hasFailed()) {
-      finish();
+      setState(State.FAILED);
       return;
     }
     removeLostCopies();
-    if (usesDisk() ? Copies.hasDiskAcknowledgement(copies) : Copies.hasAcknowledgedPair(copies)) {
-      finishSaved();
+    if (copies.areSaved() || !addMissingCopies()) {
+      setState(State.SAVED);
       return;
     }
-    Copies.probeUnconfirmed(copies);
-    if (countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
-      addMissingCopies();
-    }
-    if (Copies.hasSyncCopy(copies) && countMissingCopies() > 0) {
-      boolean hasSecondDomain = tryAddCopyInSecondDomain();
-      if (!hasSecondDomain && Copies.hasDiskAcknowledgement(copies)) {
-        finishSaved();
+    copies.probeUnconfirmed();
+    if (planner.isOlderThan(ServerLink.CONNECT_WAIT) || copies.list.isEmpty()) {
+      replaceLateCopies();
+      planner.probeSparesIfSilent();
+      WriteFailure failure = findTimeout();
+      if (failure != null) {
+        failAttempt(failure);
         return;
       }
     }
-    if (context.clock().hasElapsed(startNanos, ServerLink.CONNECT_WAIT) || copies.isEmpty()) {
-      replaceLateCopies();
-      watchSparesIfSilent();
-      // The groups that wait for a late server may have another.
-      chargedQueues.stream()
-          .filter(queue -> queue.getDelay() != Delay.NONE)
-          .forEach(PushQueue::wakeGroups);
-      checkTimeout();
-    }
-    if (!done) {
-      copies.forEach(this::nameLaterHolders);
-      scheduleTimer();
-    }
+    copies.list.forEach(this::nameLaterHolders);
+    setState(copies.countMissing() > 0 ? State.SELECTING : State.PUSHING);
   }
 
-  /** Tells the server of {@code copy} about the copies that were added after its push. */
-  private void nameLaterHolders(Copy copy) {
-    if (copy.state != State.ACKNOWLEDGED
-        || copy.namingHolders
-        || copies.stream().noneMatch(copy::lacksHolder)) {
-      return;
+  private void setState(State newState) {
+    state = newState;
+    if (state == State.SAVED) {
+      recordSaved();
     }
-    List<Holder> holders = Copies.listHolders(copies);
-    copy.namingHolders = true;
-    sender
-        .getServers()
-        .getCalls()
-        .call(
-            copy.link,
-            Methods.RECORD_HOLDERS,
-            RecordHoldersRequest.newBuilder()
-                .setApplicationId(sender.getServers().getApplicationId())
-                .setPlacement(candidates.getMessage())
-                .addAllHolders(holders)
-                .build(),
-            response -> {
-              copy.namingHolders = false;
-              copy.namedHolders = holders;
-              advance();
-            },
-            failure -> onFailed(copy, failure));
-  }
-
-  private void removeLostCopies() {
-    for (int index = copies.size() - 1; index >= 0; index--) {
-      Copy copy = copies.get(index);
-      if (copy.isLost()) {
-        copies.remove(index);
-        copy.queue.remove(copy);
-        recordLostServer(copy.link, context.clock().getNanos());
-      } else if (copy.state == State.ACKNOWLEDGED && copy.link.hasFailed()) {
-        // The acknowledgement ends with the connection, unless the slice is saved before.
-        recordLostServer(copy.link, context.clock().getNanos());
-      }
-    }
-    for (PushQueue queue : bypassedQueues) {
-      if (queue.getLink().hasFailed()) {
-        recordLostServer(queue.getLink(), context.clock().getNanos());
-      }
-    }
-  }
-
-  boolean usesDisk() {
-    return candidates.getPlacement().durability() == Durability.DISK;
-  }
-
-  private int countMissingCopies() {
-    return countMissingCopies(copy -> true);
-  }
-
-  private int countMissingCopies(Predicate<Copy> filter) {
-    return Copies.countMissing(copies, usesDisk() ? 1 : 2, filter);
-  }
-
-  private void addMissingCopies() {
-    if (copies.isEmpty()) {
-      topologyHash = getClusterMap().getTopologyHash();
-      failureHash = getClusterMap().getFailureHash();
-    }
-    boolean sync = usesDisk();
-    CopySelector selector = newSelector(copies, sync);
-    List<Copy> newCopies = new ArrayList<>(2);
-    for (int count = countMissingCopies(); count > 0; count--) {
-      int index = selector.claimCandidate(awaitsRechecks());
-      if (index == CopySelector.NONE) {
-        // At most one domain or rack is available, so one of its servers must acknowledge from
-        // disk.
-        index = sync ? CopySelector.NONE : selector.findAnyCandidate();
-        newCopies = index == CopySelector.NONE ? List.of() : List.of(newCopy(index, true));
-        break;
-      }
-      if (selector.isReady(index)) {
-        newCopies.add(newCopy(index, sync));
-      }
-    }
-    if (context.settings().replication() == Replication.SERVER
-        && newCopies.size() == 2
-        && newCopies.stream().allMatch(copy -> copy.queue.getDelay() == Delay.NONE)) {
-      newCopies.get(0).forwardedCopy = newCopies.remove(1);
-    }
-    newCopies.forEach(this::addCopy);
-    consideredCount = selector.getConsideredCount();
-    if (copies.isEmpty() && consideredCount == candidates.size()) {
-      // Servers may have joined since the map of the handle.
-      sender.getServers().getMaps().refresh();
-      sender.getServers().getMaps().replaceStaleMap(progressNanos);
-    }
-    ServerLink failedLink = selector.getFailedLink();
-    if (failedLink != null && countMissingCopies() > 0 && !Copies.hasSyncCopy(copies)) {
-      recordLostServer(failedLink, context.clock().getNanos());
-    }
-  }
-
-  /**
-   * Pairs the sync copy with a copy in memory in another domain of any rack, once that server is
-   * ready. Returns false if no other domain has a server that is available or awaited.
-   */
-  private boolean tryAddCopyInSecondDomain() {
-    CopySelector selector = newSelector(copies, false);
-    int index = selector.claimCandidate(awaitsRechecks());
-    if (index == CopySelector.NONE) {
-      return false;
-    }
-    if (selector.isReady(index)) {
-      addCopy(newCopy(index, false));
-    }
-    return true;
-  }
-
-  /** After two ping intervals, the watch has renewed all evidence. */
-  private boolean awaitsRechecks() {
-    return !context.clock().hasElapsed(startNanos, ServerLink.RECHECK_TIMEOUT);
-  }
-
-  /** Moves each late copy that is still queued, and hedges the others. */
-  private void replaceLateCopies() {
-    for (int index = copies.size() - 1; index >= 0; index--) {
-      Copy copy = copies.get(index);
-      if (copy.state == State.QUEUED) {
-        // Late pushes may have left the send limit.
-        sender.scheduleSend(copy.queue);
-      } else if (copy.state == State.SENT) {
-        sender.checkLateness(copy);
-      }
-      if (!isTimely(copy) && countMissingCopies(this::isTimely) > 0) {
-        replaceCopy(copy);
-      }
-    }
-  }
-
-  private boolean isTimely(Copy copy) {
-    return getDelay(copy) == Delay.NONE;
-  }
-
-  private Delay getDelay(Copy copy) {
-    return switch (copy.state) {
-      case QUEUED -> copy.queue.getDelay();
-      case SENT -> sender.classifyDelay(copy.sendNanos, copy.sync);
-      case ACKNOWLEDGED ->
-          copies.stream()
-              .filter(other -> !other.equals(copy) && !copy.isConfirmedFor(other))
-              .map(other -> sender.classifyDelay(other.acknowledgementNanos, false))
-              .max(Comparator.naturalOrder())
-              .orElse(Delay.NONE);
-    };
-  }
-
-  private void replaceCopy(Copy copy) {
-    if (copy.forwardedCopy != null) {
-      addCopy(copy.forwardedCopy);
-      copy.forwardedCopy = null;
-    }
-    Delay delay;
-    if (copy.state == State.ACKNOWLEDGED && context.detector().areAnswersLate()) {
-      // Only the confirmation is missing, which a spare would need as well.
-      delay = Delay.LATE;
-    } else if (copy.state != State.QUEUED) {
-      delay = sender.classifyDelay(waitStartNanos, copy.sync);
-    } else if (lostServer && copy.queue.isCongested()) {
-      delay = sender.classifyCreditDelay(waitStartNanos);
-    } else {
-      delay = copy.queue.getDelay();
-    }
-    if (copy.state != State.QUEUED
-        && delay != Delay.OVERDUE
-        && countMissingCopies(this::isTimely) > 1) {
-      // If both servers are late, the client is probably the slow part.
-      return;
-    }
-    int index =
-        newSelector(copies.stream().filter(this::isTimely).toList(), copy.sync)
-            .claimReplacement(
-                delay,
-                Duration.ofNanos(context.clock().getNanosSince(startNanos)),
-                link -> hasUsed(link, copy.state == State.QUEUED));
-    if (index == CopySelector.NONE) {
-      return;
-    }
-    if (copy.state == State.QUEUED) {
-      copies.remove(copy);
-      copy.queue.remove(copy);
-      if (!bypassedQueues.contains(copy.queue)) {
-        bypassedQueues.add(copy.queue);
-      }
-    } else if (sender.tryStartHedge(copy)) {
-      recordRedirect(copy.link, copy.sendNanos);
-    } else {
-      return;
-    }
-    addCopy(newCopy(index, copy.sync));
-  }
-
-  /** A queued copy does not return to a queue that it left, where it would lose its turn again. */
-  private boolean hasUsed(ServerLink link, boolean includesBypassed) {
-    return copies.stream().anyMatch(copy -> copy.link == link)
-        || (includesBypassed && bypassedQueues.contains(sender.getQueue(link, lostServer)));
-  }
-
-  /**
-   * Lets the silence timeouts of several unreachable servers run at the same time: those of the
-   * spares when one server is silent. While many servers are late, the client may be short of CPU,
-   * so that takes a timeout and a second silent server. Only if no spare answers either, as when a
-   * rack fails, does the search widen, geometrically. Connections to a whole fleet would overload
-   * the servers that are merely slow, and cause further timeouts.
-   */
-  private void watchSparesIfSilent() {
-    if (!context.allowsSpeculation()) {
-      return;
-    }
-    FailureDetector detector = context.detector();
-    int depth = 0;
-    if (countMissingCopies() > 0
-        && (detector.hasRecentTimeout() || detector.areAnswersLate())
-        && watch.hasServer(link -> detector.isSuspected(link, ServerLink.PING_INTERVAL))) {
-      int spareLimit = candidates.getSpareLimit();
-      depth =
-          consideredCount <= spareLimit
-              ? spareLimit
-              : Math.min(candidates.size(), consideredCount * spareLimit);
-    } else if (context.clock().hasElapsed(startNanos, ServerLink.RESPONSIVE_PERIOD)
-        && watch.hasServer(link -> link.isWritable() && !link.isResponsive())) {
-      if (detector.areAnswersLate() || sender.isDelayCommon()) {
-        watchFallbackPairs();
-      } else {
-        depth = candidates.getSpareLimit();
-      }
-    }
-    for (int index = 0; index < depth; index++) {
-      if (detector.isSilenceSignificant(candidates.getLink(index))) {
-        watch.add(candidates.getLink(index));
-      }
-    }
-  }
-
-  /**
-   * Watches the two servers that would take the slice after the loss of any one rack or domain.
-   * They are the primaries, and one spare if two of those share a rack. While answers are late, a
-   * connection that opens only after a timeout would be too late for the redirect's 5 s.
-   */
-  private void watchFallbackPairs() {
-    for (int primaryIndex = 0; primaryIndex < candidates.getPrimaryCount(); primaryIndex++) {
-      ServerLink primary = candidates.getLink(primaryIndex);
-      IntStream.range(0, candidates.getSpareLimit())
-          .mapToObj(candidates::getLink)
-          .filter(primary::isIndependentOf)
-          .limit(2)
-          .forEach(watch::add);
-    }
-  }
-
-  /** The slice makes progress while every server that it waits for acknowledges other slices. */
-  private void checkTimeout() {
-    copies.stream()
-        .filter(copy -> copy.state != State.ACKNOWLEDGED)
-        .mapToLong(copy -> copy.queue.getAcknowledgementNanos())
-        .min()
-        .ifPresent(nanos -> progressNanos = Math.max(progressNanos, nanos));
-    WriteFailure failure = WriteFailure.findTimeout(sender, candidates, progressNanos);
-    if (failure != null) {
-      failAttempt(failure);
-    }
-  }
-
-  /** Wakes the slice when a wait for a connection ends, or a copy may have become late. */
-  private void scheduleTimer() {
-    if (timer == null) {
+    if (isDone()) {
+      releaseResources();
+    } else if (timer == null) {
+      // It wakes the slice when a wait for a connection ends, or a copy may have become late.
       boolean awaitsConnection =
-          countMissingCopies() > 0
-              && !context.clock().hasElapsed(startNanos, ServerLink.PING_INTERVAL);
+          state == State.SELECTING && !planner.isOlderThan(ServerLink.PING_INTERVAL);
       timer =
           context
               .loop()
@@ -510,67 +239,177 @@ final class Slice {
                   awaitsConnection ? ServerLink.CONNECT_WAIT : ServerLink.PING_INTERVAL,
                   () -> {
                     timer = null;
-                    advance();
+                    advanceState();
                   });
     }
   }
 
-  /** {@code sync} applies to the copies that are added to {@code keptCopies}. */
-  private CopySelector newSelector(List<Copy> keptCopies, boolean sync) {
-    return new CopySelector(
-        candidates,
-        link -> sender.getQueue(link, lostServer),
-        watch,
-        keptCopies,
-        sync || Copies.hasSyncCopy(keptCopies),
-        context.detector());
-  }
-
-  /**
-   * If holders of 0.2.1 might not notice the loss of the new copy, they must check the group. So
-   * those that were already told otherwise get the slice again.
-   */
-  private Copy newCopy(int candidateIndex, boolean sync) {
-    ServerLink link = candidates.getLink(candidateIndex);
-    if (!usesDisk()
-        && (topologyHash != getClusterMap().getTopologyHash()
-            || failureHash != getClusterMap().getFailureHash()
-            || link.isReportedDead()
-            || link.isUnregistered()
-            || !candidates.isWatched(candidateIndex))) {
-      topologyHash = ClusterMap.UNMATCHED_TOPOLOGY_HASH;
-      copies.forEach(this::resendIfOutdated);
+  private void removeLostCopies() {
+    for (int index = copies.list.size() - 1; index >= 0; index--) {
+      Copy copy = copies.list.get(index);
+      if (copy.isLost()) {
+        removeCopy(copy);
+        recordLostServer(copy.link, context.clock().getNanos());
+      } else if (copy.state == Copy.State.ACKNOWLEDGED && copy.link.hasFailed()) {
+        // The acknowledgement ends with the connection, unless the slice is saved before.
+        recordLostServer(copy.link, context.clock().getNanos());
+      }
     }
-    return new Copy(this, link, candidateIndex, sync, sender.getQueue(link, lostServer));
+    for (PushQueue queue : planner.bypassedQueues) {
+      if (queue.getLink().hasFailed()) {
+        recordLostServer(queue.getLink(), context.clock().getNanos());
+      }
+    }
   }
 
-  private ClusterMap getClusterMap() {
-    return sender.getServers().getClusterMap();
+  /** Returns false if a disk has acknowledged the slice, and no second domain is available. */
+  private boolean addMissingCopies() {
+    if (copies.countMissing() > 0 && !copies.hasSyncCopy()) {
+      hashes = copies.list.isEmpty() ? RepairHashes.of(servers.getClusterMap()) : hashes;
+      Plan plan = planner.planMissingCopies();
+      addCopies(plan.choices());
+      if (copies.list.isEmpty() && plan.exhausted()) {
+        // Servers may have joined since the map of the handle.
+        servers.getMaps().refresh();
+        servers.getMaps().replaceStaleMap(progressNanos);
+      }
+      if (plan.failedLink() != null && copies.countMissing() > 0 && !copies.hasSyncCopy()) {
+        recordLostServer(plan.failedLink(), context.clock().getNanos());
+      }
+    }
+    if (copies.countMissing() > 0 && copies.hasSyncCopy()) {
+      Plan plan = planner.planMissingCopies();
+      addCopies(plan.choices());
+      return plan.awaitsServer() || !plan.choices().isEmpty() || !copies.hasDiskAcknowledgement();
+    }
+    return true;
+  }
+
+  /** Moves each late copy that is still queued, and hedges the others. */
+  private void replaceLateCopies() {
+    for (int index = copies.list.size() - 1; index >= 0; index--) {
+      Copy copy = copies.list.get(index);
+      if (copy.state == Copy.State.QUEUED) {
+        // Late pushes may have left the send limit.
+        sender.scheduleSend(copy.queue);
+      } else if (copy.state == Copy.State.SENT) {
+        sender.checkLateness(copy);
+      }
+      if (planner.needsReplacement(copy)) {
+        replaceCopy(copy);
+      }
+    }
+    for (PushQueue queue : chargedQueues) {
+      if (queue.getDelay() != Delay.NONE) {
+        // The groups that wait for a late server may have another.
+        queue.wakeGroups();
+      }
+    }
+  }
+
+  private void replaceCopy(Copy copy) {
+    if (copy.forwardedCopy != null) {
+      addCopy(copy.forwardedCopy);
+      copy.forwardedCopy = null;
+    }
+    Choice choice = planner.planReplacement(copy);
+    if (choice != null && copy.state == Copy.State.QUEUED) {
+      removeCopy(copy);
+      if (!planner.bypassedQueues.contains(copy.queue)) {
+        planner.bypassedQueues.add(copy.queue);
+      }
+      addCopy(newCopy(choice));
+    } else if (choice != null && sender.tryStartHedge(copy)) {
+      wait.recordRedirect(context, copy.link, copy.sendNanos);
+      addCopy(newCopy(choice));
+    }
+  }
+
+  /** Tells the server of {@code copy} about the copies that were added after its push. */
+  private void nameLaterHolders(Copy copy) {
+    if (copy.state != Copy.State.ACKNOWLEDGED
+        || copy.namingHolders
+        || !copies.hasAny(copy::lacksHolder)) {
+      return;
+    }
+    List<Holder> holders = copies.listHolders();
+    copy.namingHolders = true;
+    servers
+        .getCalls()
+        .call(
+            copy.link,
+            Methods.RECORD_HOLDERS,
+            RecordHoldersRequest.newBuilder()
+                .setApplicationId(servers.getApplicationId())
+                .setPlacement(candidates.getMessage())
+                .addAllHolders(holders)
+                .build(),
+            response -> {
+              copy.namingHolders = false;
+              copy.namedHolders = holders;
+              advanceState();
+            },
+            failure -> onFailed(copy, failure));
+  }
+
+  /** The slice makes progress while every server that it waits for acknowledges other slices. */
+  private @Nullable WriteFailure findTimeout() {
+    copies.list.stream()
+        .filter(copy -> copy.state != Copy.State.ACKNOWLEDGED)
+        .mapToLong(copy -> copy.queue.getAcknowledgementNanos())
+        .min()
+        .ifPresent(nanos -> progressNanos = Math.max(progressNanos, nanos));
+    return WriteFailure.findTimeout(sender, candidates, progressNanos);
+  }
+
+  private void addCopies(List<Choice> choices) {
+    List<Copy> newCopies = new ArrayList<>(2);
+    choices.forEach(choice -> newCopies.add(newCopy(choice)));
+    if (context.settings().replication() == Replication.SERVER
+        && newCopies.size() == 2
+        && newCopies.stream().allMatch(copy -> copy.queue.getDelay() == Delay.NONE)) {
+      newCopies.get(0).forwardedCopy = newCopies.remove(1);
+    }
+    newCopies.forEach(this::addCopy);
+  }
+
+  private Copy newCopy(Choice choice) {
+    if (!usesDisk()) {
+      hashes = hashes.withCopy(servers.getClusterMap(), candidates, choice.index());
+      copies.list.forEach(this::resendIfOutdated);
+    }
+    ServerLink link = candidates.getLink(choice.index());
+    return new Copy(this, link, choice.index(), choice.sync(), planner.getQueue(link));
   }
 
   private void resendIfOutdated(Copy copy) {
-    if (!done
-        && copy.state == State.ACKNOWLEDGED
+    if (!isDone()
+        && copy.state == Copy.State.ACKNOWLEDGED
         && !copy.sync
         && !copy.recordsHolders()
-        && copy.sentTopologyHash != topologyHash) {
+        && copy.sentTopologyHash != hashes.topologyHash()) {
       enqueue(copy);
     }
   }
 
   private void addCopy(Copy copy) {
-    copies.add(copy);
+    copies.list.add(copy);
     enqueue(copy);
   }
 
+  private void removeCopy(Copy copy) {
+    copies.list.remove(copy);
+    copy.queue.remove(copy);
+  }
+
   private void enqueue(Copy copy) {
-    copy.state = State.QUEUED;
-    copy.queue = sender.getQueue(copy.link, lostServer);
+    copy.state = Copy.State.QUEUED;
+    copy.queue = planner.getQueue(copy.link);
     copy.queue.add(copy);
   }
 
   private void recordAcknowledgement(Copy copy) {
-    copy.state = State.ACKNOWLEDGED;
+    copy.state = Copy.State.ACKNOWLEDGED;
     copy.acknowledgementNanos = context.clock().getNanos();
     copy.realAcknowledgementNanos = context.getNanos();
     wait.recordAcknowledgement(copy.link);
@@ -581,20 +420,18 @@ final class Slice {
     context
         .listener()
         .onBlocksAcknowledged(
-            sender.getServers().getApplicationId(),
+            servers.getApplicationId(),
             candidates.getPlacement(),
             copy.link.getServerId(),
             byteCount);
   }
 
   private void recordLostServer(ServerLink link, long sinceNanos) {
-    recordRedirect(link, sinceNanos);
-    if (!lostServer) {
-      lostServer = true;
-      waitStartNanos = sinceNanos;
+    wait.recordRedirect(context, link, sinceNanos);
+    if (planner.tryStartRedirect(sinceNanos)) {
       group.recordLostServer();
-      for (Copy copy : copies) {
-        if (copy.state == State.QUEUED) {
+      for (Copy copy : copies.list) {
+        if (copy.state == Copy.State.QUEUED) {
           copy.queue.remove(copy);
           enqueue(copy);
         }
@@ -602,44 +439,29 @@ final class Slice {
     }
   }
 
-  /** The statistics are in real time. */
-  private void recordRedirect(ServerLink link, long sinceNanos) {
-    wait.recordRedirect(link, context.getNanos() - context.clock().getNanosSince(sinceNanos));
-  }
-
-  private void finishSaved() {
-    for (Copy copy : copies) {
-      if (copy.state == State.ACKNOWLEDGED) {
+  private void recordSaved() {
+    for (Copy copy : copies.list) {
+      if (copy.state == Copy.State.ACKNOWLEDGED) {
         source.attempt.addLocation(candidates.getPlacement().splitLevel(), copy.candidateIndex);
-      } else if (copy.state == State.SENT && !isTimely(copy)) {
+      } else if (copy.state == Copy.State.SENT && !planner.isTimely(copy)) {
         sender.recordHedgeWin(this);
         copy.queue.recordBypass();
       }
     }
-    if (!usesDisk() && Copies.hasDiskAcknowledgement(copies)) {
+    if (!usesDisk() && copies.hasDiskAcknowledgement()) {
       context.metrics().add(ClientMetrics.Counter.SINGLE_COPY_SLICES, 1);
     }
-    bypassedQueues.forEach(PushQueue::recordBypass);
+    planner.bypassedQueues.forEach(PushQueue::recordBypass);
     progressNanos = context.getNanos();
     wait.reportSaved(context);
-    finish();
   }
 
-  void failAttempt(WriteFailure failure) {
-    if (!done) {
-      source.attempt.fail(failure);
-      finish();
-      group.dropAttempt(source.attempt);
-    }
-  }
-
-  private void finish() {
-    done = true;
+  private void releaseResources() {
     watch.close();
     if (timer != null) {
       timer.cancel();
     }
-    copies.forEach(copy -> copy.queue.remove(copy));
+    copies.list.forEach(copy -> copy.queue.remove(copy));
     chargedQueues.forEach(queue -> queue.releaseBytes(byteCount));
     chargedQueues.clear();
     group.removeSlice(this);

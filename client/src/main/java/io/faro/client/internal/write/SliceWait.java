@@ -31,12 +31,14 @@ final class SliceWait {
     }
   }
 
-  /** Records that the server of {@code link} has failed or is hedged, since {@code sinceNanos}. */
-  void recordRedirect(ServerLink link, long sinceNanos) {
+  /**
+   * Records that a server has failed or is hedged, since {@code sinceNanos} on the active clock.
+   */
+  void recordRedirect(ClientContext context, ServerLink link, long sinceNanos) {
     if (cause != WaitCause.WRITE_REDIRECT) {
       cause = WaitCause.WRITE_REDIRECT;
       serverId = link.getServerId();
-      redirectStartNanos = sinceNanos;
+      redirectStartNanos = context.getNanos() - context.clock().getNanosSince(sinceNanos);
     }
   }
 
