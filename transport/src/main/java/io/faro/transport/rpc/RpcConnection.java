@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -224,7 +225,7 @@ public final class RpcConnection {
     ByteBuf frames =
         new Frame(Frame.REQUEST, call.method.id(), requestId, header, payload.readableBytes())
             .encode();
-    if (!caller.equals(selectedCredential)) {
+    if (!Objects.equals(caller, selectedCredential)) {
       selectedCredential = caller;
       if (selectionFrames.size() == MAX_CACHED_SELECTIONS) {
         selectionFrames.clear();
