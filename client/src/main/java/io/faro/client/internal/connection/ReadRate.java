@@ -35,7 +35,7 @@ final class ReadRate {
    */
   void recordCancelledFetch(long requestedBytes, long startNanos, long nowNanos) {
     double weight = isKnown(nowNanos) ? 1 : 0;
-    byteCount = Math.max(weight * byteCount, requestedBytes + REQUEST_BYTES);
+    byteCount = Math.max(weight * byteCount, (double) requestedBytes + REQUEST_BYTES);
     busyNanos = weight * busyNanos + (nowNanos - Math.max(startNanos, lastEndNanos));
     lastEndNanos = nowNanos;
   }
