@@ -41,3 +41,5 @@ So the original test misses its 5 s without its fault, and cannot judge a redire
 
 Users can meet the same limit. With the default size, 300 kB/s and no fault, attempts took up to 1.0 s at a round trip of 200 ms to all servers, but 61 s at 300 ms (0.2.0: 60 s).
 Losing the fast rack under that load gave 2.8 s at 300 ms, and 4.5 s at 550 ms. A fix would have to tell a link's own latency from its queue, which is a new congestion control. **We did not try that.**
+
+It was [done in 0.3.0](client-speed-selection.md#the-send-limit), and the expected failure passes.

@@ -8,6 +8,7 @@ import io.faro.core.placement.CandidateOrder;
 import io.faro.core.placement.Member;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,23 @@ class SpareSearchTest extends ClientTestBase {
     await(startAttempt(1, 100), REDIRECT_LIMIT);
 
     assertThat(listHolderIds()).containsAll(order.subList(SERVER_COUNT - 2, SERVER_COUNT));
+  }
+
+  @Test
+  void reconnectsToASilentFleetOnlyAsOftenAsTheBudgetAllows() {
+    servers.forEach(ScriptedServer::pause);
+    CompletableFuture<MapCommit> commit = startAttempt(0, 100);
+    scheduler.runFor(Duration.ofSeconds(30));
+
+    int socketCountSum = 0;
+    for (int step = 0; step < 10; step++) {
+      scheduler.runFor(Duration.ofSeconds(3));
+      socketCountSum += clientHost.getSocketCount();
+    }
+    servers.forEach(ScriptedServer::resume);
+
+    assertThat(socketCountSum / 10).as("mean sockets").isLessThan(SERVER_COUNT / 2);
+    await(commit, Duration.ofSeconds(11));
   }
 
   /** The hint is the deepest candidate that the attempt has used in any group. */

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Divides the space for pushes among the connections that hold a valid grant. A grant reserves
+ * Divides the space for pushes among the sessions that hold a valid grant. A grant reserves
  * nothing, but writers that keep to theirs are rarely refused, and a stop redirects no more than
  * the server could have taken. Thread-safe.
  */

@@ -103,6 +103,10 @@ public final class SimulatedNetwork {
       this.process = process;
     }
 
+    public int getSocketCount() {
+      return socketCount;
+    }
+
     /** Makes {@link #connect} fail while this host has {@code socketLimit} open streams. */
     public void setSocketLimit(int socketLimit) {
       this.socketLimit = socketLimit;
