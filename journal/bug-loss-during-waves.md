@@ -18,7 +18,7 @@ If every member lacks a block and states the epoch of a map from before the firs
 Two more changes were needed, because each answer must be collected before its server's wave:
 
 - A read whose holder was down asked all servers only in the last tenth of its timeout. It now does so after 10 s if a holder was removed or has lost blocks since the shuffle began.
-  A read that only waits out a restart still asks few servers.
+  A read that only waits out a restart still asks few servers. Without this part, two of the test's six cases fail.
 - Removed servers were probed, and a changed membership was noticed, only at the end of a pass, which then started over. Both now happen as soon as all available servers have answered.
 
 An interrupted pass no longer counts as the first of two.

@@ -11,7 +11,6 @@ import io.faro.transport.auth.Principal;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,26 +60,6 @@ class SharedConnectionTest extends ClientTestBase {
     await(startAttempt(2, 100), ROUND_TRIPS);
 
     assertThat(blocked).isNotDone();
-  }
-
-  @Test
-  void theResponsesOfTwoApplicationsTakeTurnsOnASlowLink() {
-    startCluster(FeatureLevel.V0_3_0, 2);
-    selectApplication(2, keyRing);
-    ReadRequest smallRequest =
-        ReadRequest.newBuilder().addStream(2, commitAttempt(2, 10).locationHint(), 0).build();
-    ShuffleHandle smallHandle = handle;
-    selectApplication(1, keyRing);
-    commitAttempt(1, 600);
-    network.setThrottled((source, destination) -> destination.equals("client"));
-    List<RecordedRead> backlog = Stream.generate(() -> startRead(client)).limit(40).toList();
-    scheduler.runFor(SECOND);
-
-    RecordedRead smallRead = new RecordedRead(client.newReader(smallHandle, smallRequest));
-    smallRead.readToEnd();
-    await(smallRead.result, Duration.ofMinutes(10));
-
-    assertThat(backlog).filteredOn(read -> read.result.isDone()).hasSizeLessThan(20);
   }
 
   @ParameterizedTest

@@ -1,0 +1,63 @@
+package io.faro.transport.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.faro.core.runtime.EventLoop;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.net.ByteStream;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ResponseQueueTest {
+  private final List<Integer> sentIds = new ArrayList<>();
+  private final List<CompletableFuture<Void>> writes = new ArrayList<>();
+  private final ResponseQueue queue =
+      new ResponseQueue(new FramedConnection(new HeldStream(), ByteBufAllocator.DEFAULT, null));
+
+  @Test
+  void theSessionsOfAConnectionTakeTurns() {
+    Session busy = new Session(null, null, 1, Principal.ofApplication(1));
+    Session other = new Session(null, null, 2, Principal.ofApplication(2));
+    List.of(10, 11, 12, 13).forEach(id -> sendPayload(busy, id));
+    List.of(20, 21).forEach(id -> sendPayload(other, id));
+
+    for (int index = 0; index < writes.size(); index++) {
+      writes.get(index).complete(null);
+    }
+
+    assertThat(sentIds).containsExactly(10, 11, 20, 12, 21, 13);
+  }
+
+  private void sendPayload(Session session, int id) {
+    Frame frame = new Frame(Frame.RESPONSE, 0, id, new byte[0], Integer.BYTES);
+    queue.send(session, frame, Unpooled.copyInt(id), () -> false);
+  }
+
+  /** A write ends when the test completes its future. */
+  private final class HeldStream implements ByteStream {
+    @Override
+    public CompletableFuture<Void> write(ByteBuf... buffers) {
+      sentIds.add(buffers[1].readInt());
+      writes.add(new CompletableFuture<>());
+      return writes.get(writes.size() - 1);
+    }
+
+    @Override
+    public EventLoop getLoop() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public String getRemoteAddress() {
+      return "peer";
+    }
+
+    @Override
+    public void close() {}
+  }
+}
