@@ -6,8 +6,9 @@ import io.faro.core.placement.Member;
 import io.faro.transport.Methods;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.rpc.RpcConnection;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
@@ -21,7 +22,7 @@ final class SilenceReports {
   private static final int MAX_SUBSCRIPTIONS = 3;
 
   private final ServerPool pool;
-  private final List<ServerLink> subscribedLinks = new ArrayList<>(MAX_SUBSCRIPTIONS);
+  private final Map<ServerLink, RpcConnection> subscriptions = new LinkedHashMap<>();
 
   SilenceReports(ServerPool pool) {
     this.pool = pool;
@@ -48,9 +49,11 @@ final class SilenceReports {
 
   /** Call it whenever {@code link} may have gained or lost its connection. */
   void updateSubscription(ServerLink link) {
-    if (link.getConnection() != null) {
+    RpcConnection subscribed = subscriptions.get(link);
+    if (subscribed == null) {
       trySubscribe(link);
-    } else if (subscribedLinks.remove(link)) {
+    } else if (subscribed != link.getConnection()) {
+      subscriptions.remove(link);
       pool.getLinks().forEach(this::trySubscribe);
     }
   }
@@ -58,13 +61,13 @@ final class SilenceReports {
   /** A server of 0.2.1 announces the changes to every client. */
   private void trySubscribe(ServerLink link) {
     RpcConnection connection = link.getConnection();
-    if (subscribedLinks.size() < MAX_SUBSCRIPTIONS
+    if (subscriptions.size() < MAX_SUBSCRIPTIONS
         && connection != null
         && connection.getFeatureLevel().isAtLeast(FeatureLevel.V0_3_0)
         && link.isWritable()
         && pool.has(link)
-        && subscribedLinks.stream().allMatch(link::isIndependentOf)) {
-      subscribedLinks.add(link);
+        && subscriptions.keySet().stream().allMatch(link::isIndependentOf)) {
+      subscriptions.put(link, connection);
       pool.getProbeCalls()
           .call(
               link,
@@ -78,7 +81,7 @@ final class SilenceReports {
               // The next probe of any server takes the subscription.
               failure -> {
                 if (link.getConnection() == connection) {
-                  subscribedLinks.remove(link);
+                  subscriptions.remove(link);
                 }
               });
     }
