@@ -51,7 +51,7 @@ The queue for sockets stays, for clusters before `finalize` and for limits below
 
 ## A test that had passed by luck
 
-`NetworkFaultTest.movesNoQueuedCopyToAnUnreachableSpare` failed once the wait report drew another random server. If that was the spare, its answer from just before the fault counted for 0.75 s, and a copy moved to it.
+`NetworkFaultTest.movesNoQueuedCopyToAnUnreachableSpare` failed whenever the wait report drew the spare as its random server, so any change of the random sequence could break it. Then its answer from just before the fault counted for 0.75 s, and a copy moved to it.
 A replacement must now have answered within the slice's lifetime. The test is unchanged.
 
 ## Replaced tests

@@ -108,7 +108,7 @@ public final class CoordinatorClient implements AutoCloseable {
 
   /**
    * Replaces the members that an earlier response named, so that the client follows a change of the
-   * group. An empty list, as from a coordinator of 0.2.0, changes nothing. It must run on the loop.
+   * group. An empty list changes nothing. It must run on the loop.
    */
   public void updateMembers(List<String> members) {
     if (!members.isEmpty() && !members.equals(memberAddresses)) {

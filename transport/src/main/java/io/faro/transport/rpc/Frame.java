@@ -34,7 +34,7 @@ record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLe
   static final int NOTIFICATION = 5;
   static final int KEEPALIVE = 6;
 
-  /** The method id of a keepalive that cancels its request id. Version 0.1.0 ignores it. */
+  /** The method id of a keepalive that cancels its request id. */
   static final int CANCEL_METHOD_ID = 2;
 
   static final short MAGIC = 0x4652;
