@@ -3,6 +3,7 @@ package io.faro.transport.rpc;
 import com.google.protobuf.MessageLite;
 import io.faro.core.FeatureLevel;
 import io.faro.transport.auth.Principal;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * One principal on an accepted connection. The applications of a client process share a connection,
@@ -46,6 +47,11 @@ public final class Session {
 
   public boolean isOpen() {
     return !closed;
+  }
+
+  /** Returns a future that completes when the connection ends. */
+  public CompletableFuture<Void> getCloseFuture() {
+    return connection.getCloseFuture();
   }
 
   /** Sends a notification, in order with the answers that the calling thread gives. */
