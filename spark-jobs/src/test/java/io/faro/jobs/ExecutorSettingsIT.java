@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +64,39 @@ class ExecutorSettingsIT {
         .filter(pool -> pool.getName().equals("direct"))
         .mapToLong(BufferPoolMXBean::getMemoryUsed)
         .sum();
+  }
+
+  /** The jar is added late, because Spark 4 loads the manager from an executor's initial jars. */
+  @Test
+  void acceptsACopyOfThePluginAmongTheUserJars() {
+    String pluginJar =
+        Path.of(System.getProperty("faro.home"), "spark/target/faro-spark.jar")
+            .toAbsolutePath()
+            .normalize()
+            .toString();
+    spark
+        .submitToExecutors(
+            Map.of(
+                "spark.master", "local-cluster[1,2,512]",
+                "spark.executor.userClassPathFirst", "true"),
+            (session, context) -> {
+              context.addJar(pluginJar);
+              assertComplete(shuffle(createIntegers(context, 900, 3), 2), 900);
+              assertThat(session.range(1000).groupBy("id").count().count()).isEqualTo(1000);
+              String loaderName =
+                  createIntegers(context, 1, 1).map(ignored -> getPluginLoaderName()).first();
+              assertThat(loaderName).isEqualTo("ChildFirstURLClassLoader");
+            })
+        .join();
+  }
+
+  private static String getPluginLoaderName() throws ClassNotFoundException {
+    return Thread.currentThread()
+        .getContextClassLoader()
+        .loadClass("io.faro.spark.shuffle.FaroShuffleHandle")
+        .getClassLoader()
+        .getClass()
+        .getSimpleName();
   }
 
   @Test
