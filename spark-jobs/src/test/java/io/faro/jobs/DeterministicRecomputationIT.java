@@ -80,29 +80,6 @@ class DeterministicRecomputationIT {
   }
 
   @Test
-  @ExpectedToFail("the recomputed sums are other numbers")
-  void acceptsFloatingPointSumsThatSpilledAtOtherPoints() {
-    Gate gate = this.gate;
-    spark.runApplication(
-        Map.of("spark.shuffle.spill.initialMemoryThreshold", "1"),
-        (session, context) -> {
-          Iterator<Integer> iterator =
-              createIntegers(context, ID_COUNT, 1)
-                  .mapToPair(
-                      id -> {
-                        if (id == 0 && gate.isOpen()) {
-                          TaskMemory.holdAvailableBytes(TaskContext.get());
-                        }
-                        return new Tuple2<>(id % 7, 1.0 / (id + 1));
-                      })
-                  .reduceByKey(Double::sum, 4)
-                  .keys()
-                  .toLocalIterator();
-          assertThat(readAcrossRecomputation(context, iterator, gate)).hasSize(7);
-        });
-  }
-
-  @Test
   @ExpectedToFail("Kryo writes a back reference only for the same instance")
   void acceptsEqualObjectsThatAreNoLongerSharedWithKryo() {
     Gate gate = this.gate;

@@ -1,0 +1,193 @@
+package io.faro.spark.memory;
+
+import io.faro.core.Hashing;
+import io.faro.spark.compat.SparkVersions;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.apache.spark.SparkConf;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
+import org.apache.spark.memory.MemoryManager;
+import org.apache.spark.memory.MemoryMode;
+import org.apache.spark.memory.TaskMemoryManager;
+import org.apache.spark.storage.BlockId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records the execution memory that a map attempt gets, and gives a recomputation the same.
+ *
+ * <p>Spark's operators spill when a request is not granted in full, which depends on the executor's
+ * other tasks. A spill splits partial aggregates and reorders ties, so it changes the records of a
+ * deterministic job. With the grants of the lost attempt, every operator spills where it did then.
+ * The digest still decides whether the result is accepted.
+ *
+ * <p>It takes the place of the executor's memory manager in one task's {@link TaskMemoryManager}.
+ * Guarded by that manager's monitor, which a request releases while it waits.
+ */
+public final class GrantRecorder extends MemoryManager {
+  /** The driver keeps 16 bytes for each. Requests beyond them are replayed as granted in full. */
+  private static final int MAX_PARTIAL_GRANT_COUNT = 1024;
+
+  private static final int REQUEST_COUNTER_COUNT = 256;
+
+  /** Most maps write the same records with any memory, so only a retry waits long or evicts. */
+  private static final Duration FIRST_RESERVATION_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY_RESERVATION_TIMEOUT = Duration.ofMinutes(10);
+
+  /**
+   * The attempt that gets only the reservation. A task that now reads a cache makes other requests
+   * than the lost one, so the replay can make it spill where that did not.
+   */
+  private static final int UNRESTRICTED_ATTEMPT_NUMBER = 2;
+
+  private final MemoryManager manager;
+  private final Map<MemoryMode, TaskPool> pools = new EnumMap<>(MemoryMode.class);
+  private final int[] requestCounts = new int[REQUEST_COUNTER_COUNT];
+  private final SortedMap<Long, Long> partialGrants = new TreeMap<>();
+  private long pageBytes;
+  private @Nullable MemoryGrants replayedGrants;
+
+  private GrantRecorder(SparkConf conf, MemoryManager manager, long taskId) {
+    // The superclass derives the memory mode and the allocator from conf. Its pools stay unused.
+    super(conf, 1, 0, 1);
+    this.manager = manager;
+    this.pageBytes = manager.pageSizeBytes();
+    for (MemoryMode mode : MemoryMode.values()) {
+      pools.put(mode, new TaskPool(manager, mode, taskId));
+    }
+  }
+
+  /** Starts to record a task that has not requested any memory yet. */
+  static GrantRecorder install(TaskContext context) {
+    TaskMemoryManager taskManager = context.taskMemoryManager();
+    GrantRecorder recorder =
+        new GrantRecorder(SparkEnv.get().conf(), getManager(context), context.taskAttemptId());
+    SparkVersions.setField(taskManager, "memoryManager", recorder);
+    // Spark selects among consumers of equal size in the order of their identity hash codes.
+    Set<?> consumers = SparkVersions.getField(taskManager, "consumers", Set.class);
+    SparkVersions.setField(taskManager, "consumers", new LinkedHashSet<>(consumers));
+    return recorder;
+  }
+
+  public static Optional<GrantRecorder> findRecorder(TaskContext context) {
+    return getManager(context) instanceof GrantRecorder recorder
+        ? Optional.of(recorder)
+        : Optional.empty();
+  }
+
+  private static MemoryManager getManager(TaskContext context) {
+    return SparkVersions.getField(context.taskMemoryManager(), "memoryManager", MemoryManager.class);
+  }
+
+  /** Waits for the memory that {@code grants} need, and then answers requests as they did. */
+  void startReplay(MemoryGrants grants, TaskContext context) throws InterruptedException {
+    int attemptNumber = context.attemptNumber();
+    boolean isRetry = attemptNumber > 0;
+    new PeakReservation(manager, pools, grants, isRetry ? SparkEnv.get().blockManager().memoryStore() : null)
+        .reserveMemory(
+            isRetry ? RETRY_RESERVATION_TIMEOUT : FIRST_RESERVATION_TIMEOUT, context::killTaskIfInterrupted);
+    synchronized (manager) {
+      pageBytes = grants.getPageBytes();
+      replayedGrants = attemptNumber == UNRESTRICTED_ATTEMPT_NUMBER ? null : grants;
+    }
+  }
+
+  public MemoryGrants getGrants() {
+    synchronized (manager) {
+      return new MemoryGrants(
+          pageBytes,
+          getPool(MemoryMode.ON_HEAP).getPeakBytes(),
+          getPool(MemoryMode.OFF_HEAP).getPeakBytes(),
+          partialGrants);
+    }
+  }
+
+  @Override
+  public long acquireExecutionMemory(long byteCount, long taskId, MemoryMode mode) {
+    synchronized (manager) {
+      long requestId = createRequestId(byteCount, mode);
+      long grantedBytes =
+          getPool(mode)
+              .acquireMemory(
+                  replayedGrants == null
+                      ? byteCount
+                      : replayedGrants.getGrantedBytes(requestId, byteCount));
+      if (grantedBytes < byteCount && partialGrants.size() < MAX_PARTIAL_GRANT_COUNT) {
+        partialGrants.put(requestId, grantedBytes);
+      }
+      return grantedBytes;
+    }
+  }
+
+  /**
+   * Identifies a request by its size and the count of earlier ones of that size. Additional requests
+   * of other sizes, as for an input that has moved to the built-in shuffle, then rarely shift it.
+   */
+  private long createRequestId(long byteCount, MemoryMode mode) {
+    long sizeHash = Hashing.combine(byteCount, mode == MemoryMode.ON_HEAP ? 0 : 1);
+    int counterIndex = Math.floorMod(sizeHash, REQUEST_COUNTER_COUNT);
+    return Hashing.combine(sizeHash, requestCounts[counterIndex]++);
+  }
+
+  @Override
+  public void releaseExecutionMemory(long byteCount, long taskId, MemoryMode mode) {
+    synchronized (manager) {
+      getPool(mode).releaseMemory(byteCount);
+    }
+  }
+
+  /** Spark reports the result as a leak, so it excludes the reservation. */
+  @Override
+  public long releaseAllExecutionMemoryForTask(long taskId) {
+    synchronized (manager) {
+      pools.values().forEach(TaskPool::cancelReservation);
+      return manager.releaseAllExecutionMemoryForTask(taskId);
+    }
+  }
+
+  @Override
+  public long getExecutionMemoryUsageForTask(long taskId) {
+    synchronized (manager) {
+      return pools.values().stream().mapToLong(TaskPool::getUsedBytes).sum();
+    }
+  }
+
+  @Override
+  public long pageSizeBytes() {
+    synchronized (manager) {
+      return pageBytes;
+    }
+  }
+
+  @Override
+  public long maxOnHeapStorageMemory() {
+    return manager.maxOnHeapStorageMemory();
+  }
+
+  @Override
+  public long maxOffHeapStorageMemory() {
+    return manager.maxOffHeapStorageMemory();
+  }
+
+  @Override
+  public boolean acquireStorageMemory(BlockId blockId, long byteCount, MemoryMode mode) {
+    return manager.acquireStorageMemory(blockId, byteCount, mode);
+  }
+
+  @Override
+  public boolean acquireUnrollMemory(BlockId blockId, long byteCount, MemoryMode mode) {
+    return manager.acquireUnrollMemory(blockId, byteCount, mode);
+  }
+
+  private TaskPool getPool(MemoryMode mode) {
+    return Objects.requireNonNull(pools.get(mode));
+  }
+}

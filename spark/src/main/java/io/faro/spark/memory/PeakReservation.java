@@ -1,0 +1,78 @@
+package io.faro.spark.memory;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import org.apache.spark.memory.MemoryManager;
+import org.apache.spark.memory.MemoryMode;
+import org.apache.spark.storage.memory.MemoryStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reserves the peak memory of a lost attempt for its recomputation, which may exceed one task's
+ * fair share. A task holds nothing while it waits, so that no two wait for each other.
+ */
+final class PeakReservation {
+  private static final long POLL_INTERVAL_MILLIS = 20;
+
+  /** An executor's tasks reserve in order of arrival, so that small ones do not starve a large. */
+  private static final ReentrantLock QUEUE = new ReentrantLock(/* fair= */ true);
+
+  private final MemoryManager manager;
+  private final Map<MemoryMode, TaskPool> pools;
+  private final MemoryGrants grants;
+
+  /** Null if cached blocks have the protection that Spark gives them. */
+  private final @Nullable MemoryStore evictableStore;
+
+  PeakReservation(MemoryManager manager, Map<MemoryMode, TaskPool> pools, MemoryGrants grants, @Nullable MemoryStore evictableStore) {
+    this.evictableStore = evictableStore;
+    this.manager = manager;
+    this.pools = pools;
+    this.grants = grants;
+  }
+
+  /** Reserves less after {@code timeout}, or if the peak does not fit in the idle executor. */
+  void reserveMemory(Duration timeout, Runnable cancellationCheck) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    if (pools.keySet().stream().allMatch(mode -> grants.getPeakBytes(mode) == 0)) {
+      return;
+    }
+    if (!QUEUE.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
+      tryReserve(true);
+      return;
+    }
+    try {
+      while (!tryReserve(System.nanoTime() - deadlineNanos >= 0)) {
+        cancellationCheck.run();
+        Thread.sleep(POLL_INTERVAL_MILLIS);
+      }
+    } finally {
+      QUEUE.unlock();
+    }
+  }
+
+  private boolean tryReserve(boolean isExpired) {
+    synchronized (manager) {
+      boolean isFinal = isExpired || manager.executionMemoryUsed() == 0;
+      if (!isFinal
+          && !pools.entrySet().stream()
+              .allMatch(pool -> pool.getValue().mayReserve(grants.getPeakBytes(pool.getKey())))) {
+        return false;
+      }
+      boolean isComplete = true;
+      for (Map.Entry<MemoryMode, TaskPool> pool : pools.entrySet()) {
+        long peakBytes = grants.getPeakBytes(pool.getKey());
+        if (evictableStore != null) {
+          pool.getValue().evictBlocks(evictableStore, peakBytes);
+        }
+        isComplete &= pool.getValue().reserveMemory(peakBytes);
+      }
+      if (!isComplete && !isFinal) {
+        pools.values().forEach(TaskPool::cancelReservation);
+      }
+      return isComplete || isFinal;
+    }
+  }
+}
