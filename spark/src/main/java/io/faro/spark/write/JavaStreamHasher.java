@@ -21,6 +21,8 @@ import static java.io.ObjectStreamConstants.baseWireHandle;
 import io.faro.core.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArraySet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -52,7 +54,19 @@ final class JavaStreamHasher {
       Map.of(
           IncrementalInput.hashText("java.util.HashMap"), 2,
           IncrementalInput.hashText("java.util.Hashtable"), 2,
-          IncrementalInput.hashText("java.util.HashSet"), 1);
+          IncrementalInput.hashText("java.util.HashSet"), 1,
+          IncrementalInput.hashText("scala.collection.immutable.HashMap$SerializationProxy"), 2,
+          IncrementalInput.hashText("scala.collection.immutable.HashSet$SerializationProxy"), 1);
+
+  /** Scala 2.13 writes most collections as this class, with a factory and then the elements. */
+  private static final long SCALA_PROXY_NAME_HASH =
+      IncrementalInput.hashText("scala.collection.generic.DefaultSerializationProxy");
+
+  /** The factory of an unordered collection ends with one of these classes. */
+  private static final LongSet UNORDERED_COMPANION_NAME_HASHES =
+      LongSet.of(
+          IncrementalInput.hashText("scala.collection.immutable.HashMap$"),
+          IncrementalInput.hashText("scala.collection.immutable.HashSet$"));
 
   private static final class ClassDescriptor {
     long nameHash;
@@ -73,6 +87,11 @@ final class JavaStreamHasher {
   private final LongArrayList hashesByHandle = new LongArrayList();
   private final Long2ObjectOpenHashMap<ClassDescriptor> descriptorsByHash =
       new Long2ObjectOpenHashMap<>();
+
+  /** A later factory has the same hash, but only a back reference to its companion. */
+  private final LongSet unorderedFactoryHashes = new LongArraySet();
+
+  private long lastClassNameHash;
   private int openObjectCount;
   private int topLevelObjectCount;
   private long partialRecordHash;
@@ -171,6 +190,7 @@ final class JavaStreamHasher {
     if (type == null) {
       input.stop();
     } else if (tag == TC_CLASS) {
+      lastClassNameHash = type.nameHash;
       next.accept(classHash);
     } else if (tag == TC_ENUM) {
       readObjects(1, classHash, next);
@@ -190,9 +210,26 @@ final class JavaStreamHasher {
       // The primitive fields and the block data hold only the table's capacity and size.
       input.readBytes(
           type.primitiveBytes, ignored -> readEntries(type.entryLength, classHash, next));
+    } else if (type.nameHash == SCALA_PROXY_NAME_HASH) {
+      readScalaCollection(next);
     } else {
       readClassData(type, classHash, next);
     }
+  }
+
+  private void readScalaCollection(LongConsumer next) {
+    lastClassNameHash = 0;
+    readContent(
+        factoryHash -> {
+          if (UNORDERED_COMPANION_NAME_HASHES.contains(lastClassNameHash)) {
+            unorderedFactoryHashes.add(factoryHash);
+          }
+          if (unorderedFactoryHashes.contains(factoryHash)) {
+            readEntries(1, factoryHash, next);
+          } else {
+            readAnnotation(factoryHash, next);
+          }
+        });
   }
 
   /** Reads the fields of {@code type}, after those of its superclasses. */
