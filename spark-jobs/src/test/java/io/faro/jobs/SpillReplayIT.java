@@ -16,6 +16,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.memory.MemoryManager;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.storage.StorageLevel;
 import org.junit.jupiter.api.Test;
 import scala.Tuple2;
 
@@ -62,6 +63,30 @@ class SpillReplayIT {
         });
   }
 
+  /** Only the lost attempt has run the first aggregation, and requested memory for it. */
+  @Test
+  void recomputesAMapWhoseInputIsNowCached() {
+    spark.runApplication(
+        createSettings(),
+        (session, context) -> {
+          JavaRDD<?> sums =
+              session
+                  .sql("SELECT k, sum(v) v FROM %s GROUP BY k".formatted(ROWS))
+                  .persist(StorageLevel.DISK_ONLY())
+                  .selectExpr("explode(sequence(k, k + 3)) k", "v")
+                  .groupBy("k")
+                  .sum("v")
+                  .queryExecution()
+                  .toRdd()
+                  .toJavaRDD();
+          long rowCount = countRows(sums, true);
+          Losses.loseAllShuffles(context);
+          TaskLog log = TaskLog.attach(context);
+          assertThat(countRows(sums, false)).isEqualTo(rowCount);
+          assertThat(listSpilledBytes(log)).hasSize(2).doesNotContain(0L);
+        });
+  }
+
   @Test
   void replaysOffHeapMemory() {
     Map<String, String> settings = createSettings();
@@ -82,12 +107,14 @@ class SpillReplayIT {
         (session, context) -> {
           JavaRDD<?> sums = createSums(context);
           long rowCount = sums.count();
-          assertThat(createIntegers(context, 15, 15).map(id -> new byte[1 << 20]).cache().count())
-              .isEqualTo(15);
+          JavaRDD<?> cached = createIntegers(context, 15, 15).map(id -> new byte[1 << 20]).cache();
+          assertThat(cached.count()).isEqualTo(15);
           Losses.loseAllShuffles(context);
           TaskLog log = TaskLog.attach(context);
           assertThat(sums.count()).isEqualTo(rowCount);
           assertThat(log.getFailures()).singleElement().asString().contains("nondeterministic");
+          // This reference also keeps Spark from removing the cache earlier.
+          assertThat(cached.count()).isEqualTo(15);
         });
   }
 

@@ -1,6 +1,5 @@
 package io.faro.spark.memory;
 
-import io.faro.core.Hashing;
 import io.faro.spark.compat.SparkVersions;
 import java.time.Duration;
 import java.util.EnumMap;
@@ -35,22 +34,20 @@ public final class GrantRecorder extends MemoryManager {
   /** The driver keeps 16 bytes for each. Requests beyond them are replayed as granted in full. */
   private static final int MAX_PARTIAL_GRANT_COUNT = 1024;
 
-  private static final int REQUEST_COUNTER_COUNT = 256;
-
   /** Most maps write the same records with any memory, so only a retry waits long or evicts. */
   private static final Duration FIRST_RESERVATION_TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RETRY_RESERVATION_TIMEOUT = Duration.ofMinutes(10);
 
   /**
-   * The attempt that gets only the reservation. A task that now reads a cache makes other requests
-   * than the lost one, so the replay can make it spill where that did not.
+   * The attempt that gets only the reservation. If a task makes other requests than the lost one,
+   * the replay can refuse memory that it needs.
    */
   private static final int UNRESTRICTED_ATTEMPT_NUMBER = 2;
 
   private final MemoryManager manager;
   private final Map<MemoryMode, TaskPool> pools = new EnumMap<>(MemoryMode.class);
-  private final int[] requestCounts = new int[REQUEST_COUNTER_COUNT];
+  private final RequestIds requestIds = new RequestIds();
   private final SortedMap<Long, Long> partialGrants = new TreeMap<>();
   private long pageBytes;
   private @Nullable MemoryGrants replayedGrants;
@@ -113,7 +110,7 @@ public final class GrantRecorder extends MemoryManager {
   @Override
   public long acquireExecutionMemory(long byteCount, long taskId, MemoryMode mode) {
     synchronized (manager) {
-      long requestId = createRequestId(byteCount, mode);
+      long requestId = requestIds.createId(byteCount);
       long grantedBytes =
           getPool(mode)
               .acquireMemory(
@@ -125,16 +122,6 @@ public final class GrantRecorder extends MemoryManager {
       }
       return grantedBytes;
     }
-  }
-
-  /**
-   * Identifies a request by its size and the count of earlier ones of that size. Additional requests
-   * of other sizes, as for an input that has moved to the built-in shuffle, then rarely shift it.
-   */
-  private long createRequestId(long byteCount, MemoryMode mode) {
-    long sizeHash = Hashing.combine(byteCount, mode == MemoryMode.ON_HEAP ? 0 : 1);
-    int counterIndex = Math.floorMod(sizeHash, REQUEST_COUNTER_COUNT);
-    return Hashing.combine(sizeHash, requestCounts[counterIndex]++);
   }
 
   @Override

@@ -1,0 +1,55 @@
+# The plugin's buffers exceeded Spark's memory overhead
+
+**Found by** an independent tester (a model), with `production/container-memory`. Executors with a heap of 2 GiB and 4 cores wrote two shuffles and joined them. Their peak resident size beyond the heap
+was 509 to 533 MiB, and a container has 384. A cluster manager kills such an executor.
+
+**Cause.** The totals followed the JVM's limit of direct memory, which is the heap size: 512 MiB for writes, 256 for reads and 64 of idle buffers. The container's limit is far lower.
+
+## Where the memory goes
+
+Native memory tracking shows 122 MiB for G1, about 65 for classes and symbols, 17 for code and 20 to 30 for the compiler. Without any buffer, the process has about 300 MiB beyond its heap, so about 80 are left.
+
+| Variant, one run each | Peak beyond the heap, two executors (MiB) | Direct buffers (MiB) |
+|---|---|---|
+| Built-in shuffle | 345, 355; 426 in a run on busy cores | 20, 24 |
+| 0.2.1 | 509 (the larger one) | |
+| Totals of 16 MiB, and 8 MiB of idle buffers | 389, 377 | 61, 64 |
+| The same, and 4 MiB for each read and writer | 339, 349 | 54, 58 |
+| Totals of 4 MiB, and 1 MiB for each | 317, 316 | 34, 34 |
+| **Totals of 16 MiB, 4 MiB for each read, compact pool** (two runs) | 340, 345; 358, 348 | 42 to 47 |
+| The same with reads of 24 MiB | 364, 358 | 46, 39 |
+| The same with writers of 4 MiB | 341, 340 | 44, 47 |
+| The same with an overhead of 512 MiB | 423, 423 | 83, 82 |
+
+A wrong guess was that the totals alone would do. With totals of 4 MiB, 34 were still allocated: Netty's pool gives each thread that needs a small buffer an arena with a chunk of 4 MiB, and has two arenas for each
+processor. The client's pool now has chunks of 256 KiB. Servers keep Netty's default.
+
+## Fix
+
+`BufferSizes` subtracts 240 MiB and 5% of the heap from the overhead, and gives a quarter of the rest to writes and a quarter to reads. The other half is for Python workers and for what the buffers exceed their totals by.
+Each total is at least 16 MiB, because the built-in shuffle takes as much. The new option `write.total-buffer-size` also limits the idle buffers, to half of it.
+
+| Heap, with the default overhead | Each total |
+|---|---|
+| Up to 6 GiB | 16 MiB |
+| 8 GiB | 42 MiB |
+| 16 GiB | 144 MiB |
+
+Rejected: taking the buffers from Spark's off-heap execution memory, which is off by default, and heap buffers, which cost a copy for each socket call.
+
+**Tests.** `BufferSizesTest` and `ExecutorSettingsIT.buffersFitInTheDefaultMemoryOverhead`.
+
+## Cost
+
+One executor with a heap of 2 GiB, the default overhead, and six servers on an otherwise idle machine with 32 cores. 32 maps shuffle 800 MB of incompressible Kryo records over loopback. A job writes and reads them, and a second one only reads.
+The commits before and after the change ran alternately: six runs with 4 cores, and three with 16. Each run is the median of three warm jobs. The table has the median and the range in ms.
+
+| Cores | Partitions, record size | Job before | Job after | Read before | Read after |
+|---|---|---|---|---|---|
+| 4 | 32, 10 kB | 1,138 (1,030–1,414) | 1,238 (1,206–1,374) | 390 (369–409) | 421 (386–497) |
+| 4 | 200, 1 kB | 1,422 (1,381–1,437) | 1,361 (1,306–1,404) | 682 (651–687) | 600 (582–628) |
+| 16 | 32, 10 kB | 708 (686–784) | 1,078 (1,019–1,138) | 246 (238–249) | 283 (273–312) |
+| 16 | 200, 1 kB | 799 (701–817) | 840 (776–893) | 282 (249–287) | 260 (246–270) |
+
+All processes together used 15% more CPU time (665 s against 579 s). The worst case, 52% slower, has 16 writers with 1 MiB each; an executor with 16 cores usually has a heap that gives each 9 MiB.
+Latency was not measured, because the machine could not delay packets. At most half of the write total is in flight, so 16 MiB allow 8 GB/s at a round trip of 1 ms, and 0.8 GB/s at 10 ms.
