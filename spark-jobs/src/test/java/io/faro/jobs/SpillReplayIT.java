@@ -17,6 +17,11 @@ import org.apache.spark.memory.MemoryManager;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.storage.StorageLevel;
+import org.apache.spark.TaskContext;
+import org.apache.spark.memory.MemoryConsumer;
+import org.apache.spark.memory.MemoryMode;
+import org.apache.spark.util.TaskCompletionListener;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import scala.Tuple2;
 
@@ -87,6 +92,24 @@ class SpillReplayIT {
         });
   }
 
+  /** The thread that feeds a Python worker on Spark 3.5 fills such a queue. */
+  @Test
+  void ignoresAQueueThatAnotherThreadFillsInOneAttempt() {
+    spark.runApplication(
+        createSettings(),
+        (session, context) ->
+            checkBothOrders(
+                context,
+                () ->
+                    createSums(
+                        createIntegers(context, 200_000, 1)
+                            .mapPartitions(
+                                ids -> {
+                                  RowQueue.fillBesideNeighbors(TaskContext.get());
+                                  return ids;
+                                }))));
+  }
+
   @Test
   void replaysOffHeapMemory() {
     Map<String, String> settings = createSettings();
@@ -134,8 +157,11 @@ class SpillReplayIT {
   }
 
   private static JavaRDD<?> createSums(JavaSparkContext context) {
-    return createIntegers(context, 200_000, 1)
-        .mapToPair(id -> new Tuple2<>(id % 50_021, 1.0 / (id % 997 + 1)))
+    return createSums(createIntegers(context, 200_000, 1));
+  }
+
+  private static JavaRDD<?> createSums(JavaRDD<Integer> ids) {
+    return ids.mapToPair(id -> new Tuple2<>(id % 50_021, 1.0 / (id % 997 + 1)))
         .reduceByKey(Double::sum, 2)
         .keys();
   }
@@ -196,5 +222,31 @@ class SpillReplayIT {
         .map(metrics -> metrics.memoryBytesSpilled())
         .sorted()
         .toList();
+  }
+
+  private static final class RowQueue extends MemoryConsumer implements Runnable {
+    private RowQueue(TaskContext context) {
+      super(context.taskMemoryManager(), MemoryMode.ON_HEAP);
+    }
+
+    static void fillBesideNeighbors(TaskContext context) {
+      if (SparkEnv.get().memoryManager().getExecutionMemoryUsageForTask(-1) > 0) {
+        RowQueue queue = new RowQueue(context);
+        context.addTaskCompletionListener((TaskCompletionListener) ignored -> queue.spill(0, queue));
+        CompletableFuture.runAsync(queue).join();
+      }
+    }
+
+    @Override
+    public void run() {
+      acquireMemory(1 << 20);
+    }
+
+    @Override
+    public long spill(long size, MemoryConsumer trigger) {
+      long byteCount = getUsed();
+      freeMemory(byteCount);
+      return byteCount;
+    }
   }
 }

@@ -50,6 +50,8 @@ public final class GrantRecorder extends MemoryManager {
   private final RequestIds requestIds = new RequestIds();
   private final SortedMap<Long, Long> partialGrants = new TreeMap<>();
   private long pageBytes;
+  private long lastRequestId;
+  private boolean hasSpilledOtherThread;
   private @Nullable MemoryGrants replayedGrants;
 
   private GrantRecorder(SparkConf conf, MemoryManager manager, long taskId) {
@@ -110,7 +112,12 @@ public final class GrantRecorder extends MemoryManager {
   @Override
   public long acquireExecutionMemory(long byteCount, long taskId, MemoryMode mode) {
     synchronized (manager) {
+      if (hasSpilledOtherThread) {
+        hasSpilledOtherThread = false;
+        return extendLastGrant(byteCount, mode);
+      }
       long requestId = requestIds.createId(byteCount);
+      lastRequestId = requestId;
       long grantedBytes =
           getPool(mode)
               .acquireMemory(
@@ -124,9 +131,20 @@ public final class GrantRecorder extends MemoryManager {
     }
   }
 
+  /**
+   * Spark asks again after a spill. What another thread's consumer can free depends on timing, so
+   * it is recorded as part of the preceding grant, and a replay ignores it.
+   */
+  private long extendLastGrant(long byteCount, MemoryMode mode) {
+    long grantedBytes = replayedGrants == null ? getPool(mode).acquireMemory(byteCount) : 0;
+    partialGrants.computeIfPresent(lastRequestId, (id, earlierBytes) -> earlierBytes + grantedBytes);
+    return grantedBytes;
+  }
+
   @Override
   public void releaseExecutionMemory(long byteCount, long taskId, MemoryMode mode) {
     synchronized (manager) {
+      hasSpilledOtherThread |= byteCount > 0 && requestIds.isSpillingOtherThread();
       getPool(mode).releaseMemory(byteCount);
     }
   }

@@ -3,8 +3,11 @@ package io.faro.spark.memory;
 import io.faro.core.Hashing;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.spark.memory.TaskMemoryManager;
 import org.apache.spark.storage.BlockManager;
 
@@ -22,15 +25,10 @@ final class RequestIds {
       Set.of(TaskMemoryManager.class.getPackageName(), RequestIds.class.getPackageName());
 
   private final Long2IntOpenHashMap requestCountsBySite = new Long2IntOpenHashMap();
+  private final Map<Class<?>, Long> threadIdsByConsumer = new HashMap<>();
 
   /** Returns the id of the request that the current thread is making. */
   long createId(long byteCount) {
-    long site = hashCallSite();
-    return Hashing.combine(Hashing.combine(site, requestCountsBySite.addTo(site, 1)), byteCount);
-  }
-
-  /** Hashes the requesting class, and how deeply the call is nested in the filling of caches. */
-  private static long hashCallSite() {
     List<Class<?>> callers =
         WALKER.walk(
             frames ->
@@ -38,7 +36,30 @@ final class RequestIds {
                     .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
                     .dropWhile(caller -> FORWARDING_PACKAGES.contains(caller.getPackageName()))
                     .toList());
-    return Hashing.combine(
-        callers.get(0).getName().hashCode(), Collections.frequency(callers, BlockManager.class));
+    Class<?> consumer = callers.get(0);
+    threadIdsByConsumer.put(consumer, Thread.currentThread().getId());
+    // The block manager's frames show how deeply the call is nested in the filling of caches.
+    long site =
+        Hashing.combine(
+            consumer.getName().hashCode(), Collections.frequency(callers, BlockManager.class));
+    return Hashing.combine(Hashing.combine(site, requestCountsBySite.addTo(site, 1)), byteCount);
+  }
+
+  /** Returns whether the current thread's request is spilling a consumer that another one fills. */
+  boolean isSpillingOtherThread() {
+    long threadId = Thread.currentThread().getId();
+    if (threadIdsByConsumer.values().stream().allMatch(id -> id == threadId)) {
+      return false;
+    }
+    boolean isOtherConsumer = false;
+    for (StackWalker.StackFrame frame : WALKER.walk(Stream::toList)) {
+      if (frame.getDeclaringClass() == TaskMemoryManager.class
+          && frame.getMethodName().equals("acquireExecutionMemory")) {
+        return isOtherConsumer;
+      }
+      isOtherConsumer |=
+          threadIdsByConsumer.getOrDefault(frame.getDeclaringClass(), threadId) != threadId;
+    }
+    return false;
   }
 }
