@@ -8,20 +8,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.spark.SparkEnv;
+import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.memory.MemoryConsumer;
 import org.apache.spark.memory.MemoryManager;
+import org.apache.spark.memory.MemoryMode;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.storage.StorageLevel;
-import org.apache.spark.TaskContext;
-import org.apache.spark.memory.MemoryConsumer;
-import org.apache.spark.memory.MemoryMode;
 import org.apache.spark.util.TaskCompletionListener;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import scala.Tuple2;
 
@@ -232,7 +232,8 @@ class SpillReplayIT {
     static void fillBesideNeighbors(TaskContext context) {
       if (SparkEnv.get().memoryManager().getExecutionMemoryUsageForTask(-1) > 0) {
         RowQueue queue = new RowQueue(context);
-        context.addTaskCompletionListener((TaskCompletionListener) ignored -> queue.spill(0, queue));
+        context.addTaskCompletionListener(
+            (TaskCompletionListener) ignored -> queue.spill(0, queue));
         CompletableFuture.runAsync(queue).join();
       }
     }

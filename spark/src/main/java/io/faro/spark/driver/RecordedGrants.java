@@ -25,7 +25,9 @@ final class RecordedGrants {
   /** Returns the grants that gave the sealed digest, for each map that has no status. */
   synchronized SortedMap<Integer, MemoryGrants> selectLostMaps(
       ShuffleSeal seal, MapStatus[] statuses) {
-    grantsByContent.keySet().removeIf(content -> !seal.acceptsDigest(content.mapIndex(), content.digest()));
+    grantsByContent
+        .keySet()
+        .removeIf(content -> !seal.acceptsDigest(content.mapIndex(), content.digest()));
     SortedMap<Integer, MemoryGrants> selected = new TreeMap<>();
     grantsByContent.forEach(
         (content, grants) -> {

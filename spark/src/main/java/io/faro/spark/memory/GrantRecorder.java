@@ -83,16 +83,19 @@ public final class GrantRecorder extends MemoryManager {
   }
 
   private static MemoryManager getManager(TaskContext context) {
-    return SparkVersions.getField(context.taskMemoryManager(), "memoryManager", MemoryManager.class);
+    return SparkVersions.getField(
+        context.taskMemoryManager(), "memoryManager", MemoryManager.class);
   }
 
   /** Waits for the memory that {@code grants} need, and then answers requests as they did. */
   void startReplay(MemoryGrants grants, TaskContext context) throws InterruptedException {
     int attemptNumber = context.attemptNumber();
     boolean isRetry = attemptNumber > 0;
-    new PeakReservation(manager, pools, grants, isRetry ? SparkEnv.get().blockManager().memoryStore() : null)
+    new PeakReservation(
+            manager, pools, grants, isRetry ? SparkEnv.get().blockManager().memoryStore() : null)
         .reserveMemory(
-            isRetry ? RETRY_RESERVATION_TIMEOUT : FIRST_RESERVATION_TIMEOUT, context::killTaskIfInterrupted);
+            isRetry ? RETRY_RESERVATION_TIMEOUT : FIRST_RESERVATION_TIMEOUT,
+            context::killTaskIfInterrupted);
     synchronized (manager) {
       pageBytes = grants.getPageBytes();
       replayedGrants = attemptNumber == UNRESTRICTED_ATTEMPT_NUMBER ? null : grants;
@@ -137,7 +140,8 @@ public final class GrantRecorder extends MemoryManager {
    */
   private long extendLastGrant(long byteCount, MemoryMode mode) {
     long grantedBytes = replayedGrants == null ? getPool(mode).acquireMemory(byteCount) : 0;
-    partialGrants.computeIfPresent(lastRequestId, (id, earlierBytes) -> earlierBytes + grantedBytes);
+    partialGrants.computeIfPresent(
+        lastRequestId, (id, earlierBytes) -> earlierBytes + grantedBytes);
     return grantedBytes;
   }
 

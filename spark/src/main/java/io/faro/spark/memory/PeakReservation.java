@@ -26,7 +26,11 @@ final class PeakReservation {
   /** Null if cached blocks have the protection that Spark gives them. */
   private final @Nullable MemoryStore evictableStore;
 
-  PeakReservation(MemoryManager manager, Map<MemoryMode, TaskPool> pools, MemoryGrants grants, @Nullable MemoryStore evictableStore) {
+  PeakReservation(
+      MemoryManager manager,
+      Map<MemoryMode, TaskPool> pools,
+      MemoryGrants grants,
+      @Nullable MemoryStore evictableStore) {
     this.evictableStore = evictableStore;
     this.manager = manager;
     this.pools = pools;

@@ -40,7 +40,8 @@ public final class StageGrants implements Serializable {
     int index = Arrays.binarySearch(mapIndexes, context.partitionId());
     if (index >= 0) {
       recorder.startReplay(
-          new MemoryGrants(Arrays.copyOfRange(values, offsets[index], offsets[index + 1])), context);
+          new MemoryGrants(Arrays.copyOfRange(values, offsets[index], offsets[index + 1])),
+          context);
     }
   }
 }

@@ -89,7 +89,9 @@ final class TaskPool {
         : manager.maxOffHeapStorageMemory();
   }
 
-  /** Reserves up to {@code byteCount} bytes before the first request. Returns whether it got all. */
+  /**
+   * Reserves up to {@code byteCount} bytes before the first request. Returns whether it got all.
+   */
   boolean reserveMemory(long byteCount) {
     if (byteCount > 0) {
       // This grows the pool for the whole request, but grants at most one task's fair share.

@@ -67,7 +67,8 @@ final class EnumTableSerializer extends Serializer<Object> {
           kryo.isRegistrationRequired()
               ? kryo.getClassResolver().getRegistration(type)
               : kryo.getRegistration(type);
-      if (registration != null && ORDER_PRESERVING_SERIALIZERS.contains(registration.getSerializer().getClass())) {
+      if (registration != null
+          && ORDER_PRESERVING_SERIALIZERS.contains(registration.getSerializer().getClass())) {
         registration.setSerializer(new EnumTableSerializer(registration.getSerializer()));
       }
     }

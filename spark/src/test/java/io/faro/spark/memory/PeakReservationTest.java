@@ -95,7 +95,10 @@ class PeakReservationTest {
   private void reserveMemory(long peakBytes, Duration timeout, Runnable cancellationCheck)
       throws InterruptedException {
     new PeakReservation(
-            manager, Map.of(ON_HEAP, pool), new MemoryGrants(1, peakBytes, 0, new TreeMap<>()), null)
+            manager,
+            Map.of(ON_HEAP, pool),
+            new MemoryGrants(1, peakBytes, 0, new TreeMap<>()),
+            null)
         .reserveMemory(timeout, cancellationCheck);
   }
 }
