@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It takes the place of the executor's memory manager in one task's {@link TaskMemoryManager}.
  * Guarded by that manager's monitor, which a request releases while it waits.
  */
+@SuppressWarnings("UnsynchronizedOverridesSynchronized") // The executor's manager is the monitor.
 public final class GrantRecorder extends MemoryManager {
   /** The driver keeps 16 bytes for each. Requests beyond them are replayed as granted in full. */
   private static final int MAX_PARTIAL_GRANT_COUNT = 1024;
