@@ -4,6 +4,7 @@ package io.faro.testing.harness;
  * The state of all servers at one time, from their last heartbeats.
  *
  * @param pushedBytes the total of all copies since sampling began, across restarts
+ * @param busiestServerPushedBytes the largest share of one server in that total
  * @param fetchedBytes likewise
  * @param memoryReadBytes likewise; 0 for servers that do not report it
  * @param diskReadBytes likewise
@@ -13,6 +14,7 @@ package io.faro.testing.harness;
 public record FleetSample(
     long epochMillis,
     long pushedBytes,
+    long busiestServerPushedBytes,
     long fetchedBytes,
     long memoryReadBytes,
     long diskReadBytes,

@@ -6,12 +6,13 @@ import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.ServerStatus;
 import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 
 /** Turns successive cluster statuses into samples. Not thread-safe. */
 public final class FleetSampler {
   private final Map<Long, ServerLoad> loadsByIncarnation = new HashMap<>();
-  private long pushedBytes;
+  private final Map<String, Long> pushedBytesByServerName = new HashMap<>();
   private long fetchedBytes;
   private long memoryReadBytes;
   private long diskReadBytes;
@@ -35,7 +36,8 @@ public final class FleetSampler {
       if (previousLoad == null) {
         previousLoad = isFirstSample ? load : ServerLoad.getDefaultInstance();
       }
-      pushedBytes += load.getPushedBytes() - previousLoad.getPushedBytes();
+      pushedBytesByServerName.merge(
+          server.getName(), load.getPushedBytes() - previousLoad.getPushedBytes(), Long::sum);
       fetchedBytes += load.getFetchedBytes() - previousLoad.getFetchedBytes();
       memoryReadBytes += load.getMemoryReadBytes() - previousLoad.getMemoryReadBytes();
       diskReadBytes += load.getDiskReadBytes() - previousLoad.getDiskReadBytes();
@@ -44,9 +46,12 @@ public final class FleetSampler {
       dirtyFractions.accept(computeDirtyFraction(load));
       servingCount += server.getPhase() == ServerPhase.SERVER_PHASE_SERVING ? 1 : 0;
     }
+    LongSummaryStatistics pushedBytes =
+        pushedBytesByServerName.values().stream().mapToLong(Long::longValue).summaryStatistics();
     return new FleetSample(
         System.currentTimeMillis(),
-        pushedBytes,
+        pushedBytes.getSum(),
+        Math.max(0, pushedBytes.getMax()),
         fetchedBytes,
         memoryReadBytes,
         diskReadBytes,

@@ -194,6 +194,11 @@ final class UpgradeAnalysis {
     report.put("waves", fleet.waves().size());
     report.put(
         "pushed_mb_per_s_per_server", last.pushedBytes() / 1e6 / seconds / last.serverCount());
+    report
+        .put(
+            "busiest_server_ratio",
+            (double) last.busiestServerPushedBytes() * last.serverCount() / last.pushedBytes())
+        .expectAtMost(1.5);
     report.put(
         "max_applications",
         samples.stream().mapToInt(FleetSample::applicationCount).max().orElse(0));

@@ -141,7 +141,8 @@ class MergeCommandTest {
   }
 
   private static FleetSample createSample(long second, long pushedBytes) {
-    return new FleetSample(second * 1000, pushedBytes, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1);
+    return new FleetSample(
+        second * 1000, pushedBytes, pushedBytes / 2, 0, 0, 0, 0, 0, 0, 0, 1, 1, 1);
   }
 
   private static JobRecord createRun(long seed, long arrivalSecond, double seconds) {
