@@ -1,6 +1,7 @@
 package io.faro.core;
 
 import java.io.IOException;
+import java.util.Optional;
 
 /** What a server or coordinator process reports to its supervisor. Calls may block on a disk. */
 public interface NodeLifecycle {
@@ -15,6 +16,12 @@ public interface NodeLifecycle {
 
   /** The exit code of a node that the cluster has removed or refused. It is not restarted. */
   int EXIT_REMOVED = 3;
+
+  /** Returns the running process that this one replaces. */
+  Optional<Predecessor> findPredecessor();
+
+  /** Returns nothing unless a supervisor can start the next process while this one runs. */
+  Optional<Successor> findSuccessor();
 
   /** Called when the node has started and serves requests. */
   void onReady();

@@ -21,6 +21,7 @@ import io.faro.transport.proto.HeartbeatResponse;
 import io.faro.transport.proto.MountPoint;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
+import io.faro.transport.proto.SuccessorOrder;
 import io.faro.transport.rpc.RpcException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +78,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             this);
     this.suspectProbe = new SuspectProbe(state.loop, state.forwardConnections);
     this.removalExit = new RemovalExit(state, drain, mapSource);
-    this.standbyReleaseDue = state.store.getRecoveryResult().restoredBuffer();
+    this.standbyReleaseDue =
+        state.store.getRecoveryResult().restoredBuffer() && state.overlap.predecessor() == null;
   }
 
   @Override
@@ -162,6 +164,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setMapSaved(state.confirmedMap.isSaved())
             .setFeatureLevel(state.store.getFeatureLevel().getNumber())
             .setFailure(drain.getFailure())
+            .setSuccessor(state.successor.getStatus())
             .setResumeCount(state.stopToken.getResumeCount())
             .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)
             .setLossCount(state.storeEvents.getLossCount());
@@ -199,6 +202,11 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
       state.handlers.applications.applyOrders(response);
     }
     state.store.setFlushingAhead(response.getFlushAhead());
+    SuccessorOrder successorOrder = response.getSuccessorOrder();
+    state.successor.setOrder(
+        successorOrder.getIncarnation() == state.incarnation
+            ? successorOrder.getTargetVersion()
+            : null);
     applyDrainOrder(response.getDrainOrder());
     state.cacheHandoff.setInNextWave(response.getRestartsNext());
   }

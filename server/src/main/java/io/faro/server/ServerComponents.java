@@ -7,6 +7,7 @@ import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.server.cache.CacheHandoff;
 import io.faro.server.drain.DrainController.State;
+import io.faro.server.drain.SuccessorController;
 import io.faro.server.membership.ConfirmedMap;
 import io.faro.server.membership.MembershipCheck;
 import io.faro.server.metrics.Counter;
@@ -17,9 +18,15 @@ import io.faro.server.repair.LastRepairedMapFile;
 import io.faro.server.repair.RepairService;
 import io.faro.storage.BlockStore;
 import io.faro.storage.DiskStatus;
+import io.faro.storage.LocalBlockStore;
 import io.faro.storage.ServerIdentity;
+import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.ReleasableFileAccess;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.net.Network;
 import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.proto.WriteRefusal;
 import io.faro.transport.rpc.ConnectionPool;
@@ -29,6 +36,7 @@ import io.faro.transport.rpc.RpcServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,11 +45,12 @@ import org.slf4j.LoggerFactory;
  * The parts of one incarnation, and the identity, cluster map and phase that they share. Confined
  * to the control loop, except for the final fields and {@link #getIdentity}.
  */
-final class ServerComponents {
+final class ServerComponents implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ServerComponents.class);
 
   /** What a server has after the recovery of its directories. */
-  record Recovered(
+  private record Recovered(
+      ReleasableFileAccess files,
       BlockStore store,
       StoreEvents events,
       LastRepairedMapFile mapFile,
@@ -50,6 +59,11 @@ final class ServerComponents {
 
   final ServerSettings settings;
   final EventLoop loop;
+  final Overlap overlap;
+  final RpcClient client;
+  final ReleasableFileAccess files;
+  final LastRepairedMapFile mapFile;
+  final SuccessorController successor;
   final BlockStore store;
   final StoreEvents storeEvents;
   final long incarnation;
@@ -66,11 +80,59 @@ final class ServerComponents {
   private volatile ServerIdentity identity;
   private ClusterMap clusterMap;
   private Runnable repairObserver = () -> {};
+  private Runnable successorObserver = () -> {};
+  private boolean handingOver;
   private State drainState = State.RUNNING;
   private MembershipCheck.State membership = MembershipCheck.State.MEMBER;
 
-  ServerComponents(
+  /**
+   * Recovers the data directories. Beside a predecessor it also waits for the verification of the
+   * cache, which that process still serves.
+   */
+  static CompletableFuture<ServerComponents> open(
       ServerSettings settings,
+      Platform platform,
+      Network network,
+      FileAccess localFiles,
+      Supplier<KeyRing> keyRing,
+      Overlap overlap) {
+    EventLoop loop = platform.newEventLoop("control");
+    StoreEvents events = new StoreEvents(loop);
+    RpcClient client =
+        new RpcClient(platform, network, () -> keyRing.get().issue(Principal.of(Role.CLUSTER)));
+    ReleasableFileAccess files = new ReleasableFileAccess(localFiles);
+    boolean overlapping = overlap.predecessor() != null;
+    overlap.portSharing().accept(overlapping);
+    return LocalBlockStore.open(
+            settings.storage(), platform, files, network.getAllocator(), events, overlapping)
+        .thenCompose(
+            store ->
+                overlapping
+                    ? store.getCacheVerifiedFuture().thenApply(ignored -> store)
+                    : CompletableFuture.completedFuture(store))
+        .thenCompose(
+            store -> {
+              LastRepairedMapFile mapFile = new LastRepairedMapFile(platform, files, store);
+              return mapFile
+                  .load()
+                  .thenCombine(
+                      ConfirmedMap.load(platform, files, store),
+                      (map, confirmedMap) ->
+                          new Recovered(files, store, events, mapFile, map, confirmedMap));
+            })
+        .thenApplyAsync(
+            recovered -> {
+              ServerComponents state =
+                  new ServerComponents(settings, overlap, client, keyRing, loop, recovered);
+              state.setIdentity(state.store.getRecoveryResult().identity());
+              return state;
+            },
+            loop);
+  }
+
+  private ServerComponents(
+      ServerSettings settings,
+      Overlap overlap,
       RpcClient client,
       Supplier<KeyRing> keyRing,
       EventLoop loop,
@@ -78,6 +140,10 @@ final class ServerComponents {
     Platform platform = client.platform();
     this.settings = settings;
     this.loop = loop;
+    this.overlap = overlap;
+    this.client = client;
+    this.files = recovered.files;
+    this.mapFile = recovered.mapFile;
     this.store = recovered.store;
     this.storeEvents = recovered.events;
     this.incarnation = platform.getRandom().nextLong(1, Long.MAX_VALUE);
@@ -102,6 +168,8 @@ final class ServerComponents {
     this.forwardConnections = new ConnectionPool(peerClient, loop, Notification.Listener.NONE);
     this.forwarder = new Forwarder(forwardConnections);
     this.cacheHandoff = new CacheHandoff(store, forwardConnections);
+    this.successor =
+        new SuccessorController(overlap.successor(), platform, loop, this::onSuccessorChanged);
     this.handlers =
         new RequestHandlers(
             platform,
@@ -132,6 +200,15 @@ final class ServerComponents {
   /** Sets what runs when the repair's progress has changed in a way that the coordinator awaits. */
   void subscribeToRepair(Runnable observer) {
     repairObserver = observer;
+  }
+
+  void subscribeToSuccessor(Runnable observer) {
+    successorObserver = observer;
+  }
+
+  /** While it is set, an exiting server still invites reads. */
+  void setHandingOver(boolean value) {
+    handingOver = value;
   }
 
   ServerIdentity getIdentity() {
@@ -245,15 +322,21 @@ final class ServerComponents {
   }
 
   /** Thread-safe. */
-  void close() {
+  @Override
+  public void close() {
     rpcServer.close();
     forwardConnections.close();
     repair.close();
     store.close();
   }
 
+  private void onSuccessorChanged() {
+    cacheHandoff.setOverlapExpected(successor.isOverlapExpected());
+    successorObserver.run();
+  }
+
   private ServerPhase computePhase(WriteRefusal refusal) {
-    if (drainState == State.EXITING) {
+    if (drainState == State.EXITING && !handingOver) {
       return ServerPhase.SERVER_PHASE_RESTARTING;
     }
     if (identity.serverId() == 0) {

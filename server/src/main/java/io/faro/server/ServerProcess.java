@@ -19,6 +19,7 @@ import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +54,25 @@ public final class ServerProcess {
         Objects.requireNonNullElse(settings.advertisedAddress(), settings.listenAddress()));
   }
 
+  /**
+   * Checks and warms up a process that will take over from a running one. It touches none of the
+   * server's data directories and ports, and throws if this version could not serve.
+   */
+  public static void prepareTakeover(Configuration configuration, Path scratchDirectory) {
+    checkConfiguration(configuration);
+    ServerSettings settings = ServerOptions.toSettings(configuration);
+    try (NettyNetwork network = openNetwork(configuration)) {
+      ScratchServer.run(
+          scratchDirectory,
+          new LocalFileAccess(configuration.get(ServerOptions.DIRECT_IO)),
+          network,
+          Objects.requireNonNullElse(settings.advertisedAddress(), settings.listenAddress())
+              .host());
+    }
+    // Frees the scratch store's direct buffers, and shrinks the heap for the wait.
+    System.gc();
+  }
+
   public static FileAccess openFiles(Configuration configuration) {
     return new LocalFileAccess(
         configuration.get(ServerOptions.DIRECT_IO),
@@ -70,7 +90,8 @@ public final class ServerProcess {
    * codes of {@link NodeLifecycle}. The caller then exits the JVM with it.
    *
    * @param configuration of {@link ServerOptions#ALL}
-   * @param httpNetwork serves the HTTP endpoint, and is closed after a planned stop
+   * @param httpNetwork serves the HTTP endpoint, has the sockets of {@code rpcNetwork}, and is
+   *     closed after a planned stop
    */
   public static int run(
       Configuration configuration,
@@ -96,7 +117,13 @@ public final class ServerProcess {
 
   private int serveRequests(FileAccess files, Network rpcNetwork, NettyNetwork httpNetwork)
       throws IOException {
-    var warmUp = WarmUp.start();
+    Overlap overlap =
+        new Overlap(
+            lifecycle.findPredecessor().orElse(null),
+            lifecycle.findSuccessor().orElse(null),
+            httpNetwork::setPortSharing);
+    // A successor is warm, and may not write to the buffer yet.
+    var warmUp = overlap.predecessor() == null ? WarmUp.start() : null;
     ServerSettings settings = ServerOptions.toSettings(configuration);
     Supplier<KeyRing> keyRing =
         ReloadingValue.of(configuration.get(ServerOptions.CLUSTER_KEY_FILE), KeyRing::load);
@@ -108,9 +135,12 @@ public final class ServerProcess {
                 rpcNetwork,
                 files,
                 keyRing,
+                overlap,
                 (service, store) -> {
                   VersionCheckHandler.register(service, platform, lifecycle);
-                  return warmUp.apply(service, store);
+                  return warmUp == null
+                      ? CompletableFuture.completedFuture(null)
+                      : warmUp.apply(service, store);
                 })
             .join();
     stopSignal.thenRun(() -> server.requestStop(lifecycle.isRestartExpected()));

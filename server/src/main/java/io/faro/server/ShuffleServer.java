@@ -1,33 +1,28 @@
 package io.faro.server;
 
 import io.faro.core.Address;
+import io.faro.core.Predecessor;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
-import io.faro.server.ServerComponents.Recovered;
 import io.faro.server.drain.DrainController;
-import io.faro.server.membership.ConfirmedMap;
 import io.faro.server.membership.MembershipCheck;
 import io.faro.server.metrics.ServerStatus;
 import io.faro.server.read.ReadProgress;
-import io.faro.server.repair.LastRepairedMapFile;
 import io.faro.storage.BlockStore;
-import io.faro.storage.LocalBlockStore;
 import io.faro.storage.RecoveryResult;
 import io.faro.storage.file.FileAccess;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.KeyRing;
-import io.faro.transport.auth.Principal;
-import io.faro.transport.auth.Role;
 import io.faro.transport.net.Network;
 import io.faro.transport.proto.Empty;
-import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcService;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,7 +41,15 @@ public final class ShuffleServer implements AutoCloseable {
   private final List<EventLoop.Timer> timers;
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
   private final CompletableFuture<Termination> termination = new CompletableFuture<>();
+
+  /** Completes on the loop when no earlier process runs. */
+  private final CompletableFuture<Void> exclusive = new CompletableFuture<>();
+
+  private boolean stopRequested;
   private boolean restartExpected;
+
+  /** The outcome that the successor was granted the ownership for, which no later order changes. */
+  private @Nullable Termination handoverOutcome;
 
   /**
    * Recovers the data directories and starts listening. The future fails if either is impossible. A
@@ -58,12 +61,27 @@ public final class ShuffleServer implements AutoCloseable {
       Network network,
       FileAccess files,
       Supplier<KeyRing> keyRing) {
+    return start(settings, platform, network, files, keyRing, Overlap.NONE);
+  }
+
+  /**
+   * As the other method, beside the processes of {@code overlap}. While a predecessor runs, the
+   * server answers only reads.
+   */
+  public static CompletableFuture<ShuffleServer> start(
+      ServerSettings settings,
+      Platform platform,
+      Network network,
+      FileAccess files,
+      Supplier<KeyRing> keyRing,
+      Overlap overlap) {
     return start(
         settings,
         platform,
         network,
         files,
         keyRing,
+        overlap,
         (service, store) -> {
           // A server inside another program has no installation or configuration file to check.
           service.handle(Methods.CHECK_VERSION, call -> call.respond(Empty.getDefaultInstance()));
@@ -71,45 +89,25 @@ public final class ShuffleServer implements AutoCloseable {
         });
   }
 
-  /** As the public method, and opens the port only when the future of {@code warmUp} completes. */
+  /** As the public methods, and opens the port only when the future of {@code warmUp} completes. */
   static CompletableFuture<ShuffleServer> start(
       ServerSettings settings,
       Platform platform,
       Network network,
       FileAccess files,
       Supplier<KeyRing> keyRing,
+      Overlap overlap,
       BiFunction<RpcService, BlockStore, CompletableFuture<Void>> warmUp) {
-    EventLoop loop = platform.newEventLoop("control");
-    StoreEvents events = new StoreEvents(loop);
-    RpcClient client =
-        new RpcClient(platform, network, () -> keyRing.get().issue(Principal.of(Role.CLUSTER)));
-    return LocalBlockStore.open(settings.storage(), platform, files, network.getAllocator(), events)
+    return ServerComponents.open(settings, platform, network, files, keyRing, overlap)
         .thenCompose(
-            store -> {
-              LastRepairedMapFile mapFile = new LastRepairedMapFile(platform, files, store);
-              return mapFile
-                  .load()
-                  .thenCombine(
-                      ConfirmedMap.load(platform, files, store),
-                      (map, confirmedMap) ->
-                          new Recovered(store, events, mapFile, map, confirmedMap));
-            })
-        .thenComposeAsync(
-            recovered -> {
-              ServerComponents state =
-                  new ServerComponents(settings, client, keyRing, loop, recovered);
-              state.setIdentity(state.store.getRecoveryResult().identity());
-              return warmUp
-                  .apply(state.handlers.service, state.store)
-                  .thenApplyAsync(
-                      ignored ->
-                          new ShuffleServer(state, client, recovered.mapFile()).startServing(),
-                      loop);
-            },
-            loop);
+            state ->
+                warmUp
+                    .apply(state.handlers.service, state.store)
+                    .thenApplyAsync(
+                        ignored -> new ShuffleServer(state).startServing(), state.loop));
   }
 
-  private ShuffleServer(ServerComponents state, RpcClient client, LastRepairedMapFile mapFile) {
+  private ShuffleServer(ServerComponents state) {
     ServerSettings settings = state.settings;
     EventLoop loop = state.loop;
     this.state = state;
@@ -120,13 +118,14 @@ public final class ShuffleServer implements AutoCloseable {
     address = Objects.requireNonNullElse(settings.advertisedAddress(), boundAddress);
     drain =
         new DrainController(
-            loop, new DrainActions(state, mapFile, this::sendHeartbeat, this::terminate));
+            loop,
+            new DrainActions(state, this::sendHeartbeat, this::commitToHandover, this::terminate));
     coordinatorHandler =
         new CoordinatorHandler(state, address, drain, ready, this::fetchClusterMap);
-    link = new CoordinatorLink(client, loop, settings, coordinatorHandler);
+    link = new CoordinatorLink(state.client, loop, settings, coordinatorHandler);
     timers =
         List.of(
-            loop.scheduleRepeating(settings.heartbeatInterval(), coordinatorHandler::tick),
+            loop.scheduleRepeating(settings.heartbeatInterval(), this::tick),
             loop.scheduleRepeating(settings.heartbeatInterval().dividedBy(4), this::runChecks),
             loop.scheduleRepeating(
                 ReadProgress.REPORT_INTERVAL, state.handlers.reads::reportProgress));
@@ -173,7 +172,8 @@ public final class ShuffleServer implements AutoCloseable {
     state.loop.execute(
         () -> {
           this.restartExpected = restartExpected;
-          drain.requestExit();
+          stopRequested = true;
+          exclusive.thenRun(drain::requestExit);
         });
   }
 
@@ -198,9 +198,45 @@ public final class ShuffleServer implements AutoCloseable {
     recovery.problems().forEach(problem -> LOG.warn("Recovery: {}", problem));
     state.storeEvents.subscribe(state.handlers.pushes::serveCreditRequests, this::sendHeartbeat);
     state.subscribeToRepair(this::sendHeartbeat);
-    link.start();
-
+    state.subscribeToSuccessor(this::sendHeartbeat);
+    Predecessor predecessor = state.overlap.predecessor();
+    if (predecessor == null) {
+      startExclusiveWork();
+    } else {
+      predecessor.requestExit().thenRunAsync(this::endOverlap, state.loop);
+    }
     return this;
+  }
+
+  private void endOverlap() {
+    LOG.info("The previous process has exited");
+    state.overlap.portSharing().accept(false);
+    state.store.setOverlapping(false);
+    startExclusiveWork();
+  }
+
+  private void startExclusiveWork() {
+    link.start();
+    exclusive.complete(null);
+  }
+
+  private void tick() {
+    if (exclusive.isDone()) {
+      coordinatorHandler.tick();
+    }
+  }
+
+  /** Returns whether the exit that starts now goes to a running successor. */
+  private boolean commitToHandover() {
+    Termination outcome = coordinatorHandler.getTermination();
+    if (!stopRequested
+        && coordinatorHandler.isRestartOrdered()
+        && outcome.refusal().isEmpty()
+        && state.successor.isReady(outcome.targetVersion())
+        && state.store.getStatistics().dirtyBytes() == 0) {
+      handoverOutcome = outcome;
+    }
+    return handoverOutcome != null;
   }
 
   private void runChecks() {
@@ -221,9 +257,12 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   private void terminate() {
-    Termination outcome = coordinatorHandler.getTermination();
+    Termination outcome =
+        handoverOutcome != null ? handoverOutcome : coordinatorHandler.getTermination();
     boolean keepBuffer =
-        outcome.refusal().isEmpty() && (restartExpected || coordinatorHandler.isRestartOrdered());
+        handoverOutcome == null
+            && outcome.refusal().isEmpty()
+            && (restartExpected || coordinatorHandler.isRestartOrdered());
     (keepBuffer
             ? state.store.handOverBuffer(state.stopToken.get())
             : CompletableFuture.<Void>completedFuture(null))

@@ -22,6 +22,7 @@ import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.proto.CachedGroup;
+import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.LocateRequest;
 import io.faro.transport.proto.PushRequest;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,11 +69,21 @@ final class WarmUp {
   private static final int PAYLOAD_BYTES = 1 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /** More rounds cost seconds of CPU time, and gained nothing (journal/process-overlap.md). */
+  private static final int SCRATCH_CONNECTION_COUNT = 3;
+
+  private static final int SCRATCH_ROUNDS_PER_CONNECTION = 8;
+
+  /** No read waits for a successor's warm-up. */
+  private static final Duration SCRATCH_TIMEOUT = Duration.ofSeconds(10);
+
   private record Target(RpcService service, BlockStore store) {}
 
   private final RpcConnection connection;
+  private final Duration timeout;
 
-  private WarmUp(RpcConnection connection) {
+  private WarmUp(RpcConnection connection, Duration timeout) {
+    this.timeout = timeout;
     this.connection = connection;
   }
 
@@ -95,8 +107,10 @@ final class WarmUp {
   private static void run(CompletableFuture<Target> target, CompletableFuture<Void> finished) {
     try (Platform platform = new SystemPlatform();
         Network network = new NettyNetwork(1, Tls.DISABLED)) {
-      connect(platform, network, new RpcService());
-      connect(platform, network, target.join().service).sendRequests(target.join().store);
+      var unused = listen(platform, network, "127.0.0.1", new RpcService(), TIMEOUT).get();
+      listen(platform, network, "127.0.0.1", target.join().service, TIMEOUT)
+          .get()
+          .sendRequests(target.join().store);
       finished.complete(null);
     } catch (IOException | CompletionException e) {
       LOG.debug("The warm-up ended early", e);
@@ -105,15 +119,34 @@ final class WarmUp {
     }
   }
 
-  private static WarmUp connect(Platform platform, Network network, RpcService service)
+  /** Runs handshakes, pushes, flushes and reads against the service of a scratch store. */
+  static void runScratchRounds(Platform platform, Network network, String host, RpcService service)
+      throws IOException {
+    Supplier<WarmUp> connector = listen(platform, network, host, service, SCRATCH_TIMEOUT);
+    for (int index = 0; index < SCRATCH_CONNECTION_COUNT; index++) {
+      WarmUp client = connector.get();
+      for (int round = 0; round < SCRATCH_ROUNDS_PER_CONNECTION; round++) {
+        client.call(Methods.GET_PHASE, Empty.getDefaultInstance(), Unpooled.EMPTY_BUFFER);
+        client.pushBlocks((long) index * SCRATCH_ROUNDS_PER_CONNECTION + round);
+        client.readPartition(round);
+      }
+      client.requestStandby();
+      client.connection.close();
+    }
+  }
+
+  /** Returns a source of connections to {@code service}, whose certificate names {@code host}. */
+  private static Supplier<WarmUp> listen(
+      Platform platform, Network network, String host, RpcService service, Duration timeout)
       throws IOException {
     KeyRing keyRing = KeyRing.generate(platform.getRandom());
-    Address address =
+    Address bound =
         new RpcServer(platform, network, () -> keyRing, service)
             .listen(new Address("127.0.0.1", 0));
+    Address address = new Address(host, bound.port(), bound.host());
     RpcClient client =
         new RpcClient(platform, network, () -> keyRing.issue(Principal.of(Role.CLUSTER)));
-    return new WarmUp(client.connect(address, Notification.Listener.NONE).join());
+    return () -> new WarmUp(client.connect(address, Notification.Listener.NONE).join(), timeout);
   }
 
   private void sendRequests(BlockStore store) {
@@ -183,7 +216,7 @@ final class WarmUp {
 
   private <Q extends MessageLite, R extends MessageLite> R call(
       Method<Q, R> method, Q request, ByteBuf payload) {
-    Reply<R> reply = connection.call(method, request, payload, TIMEOUT).join();
+    Reply<R> reply = connection.call(method, request, payload, timeout).join();
     reply.payload().release();
     return reply.response();
   }

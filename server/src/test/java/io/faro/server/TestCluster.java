@@ -110,7 +110,9 @@ final class TestCluster implements AutoCloseable {
     directory.toFile().mkdirs();
     ControlledFiles files = new ControlledFiles();
     ShuffleServer server =
-        ShuffleServer.start(settings, nodePlatform, network, files, () -> keyRing, warmUp).join();
+        ShuffleServer.start(
+                settings, nodePlatform, network, files, () -> keyRing, Overlap.NONE, warmUp)
+            .join();
     nodes.put(serverId, new Node(server, nodePlatform, files));
     server.getReadyFuture().orTimeout(1, TimeUnit.MINUTES).join();
     return server;

@@ -184,6 +184,16 @@ public interface BlockStore extends AutoCloseable {
    */
   CompletableFuture<Void> handOverBuffer(long incarnation);
 
+  /**
+   * Sets whether another process uses the same buffer and segments. The store then serves reads,
+   * but writes no page, and moves or deletes no segment. {@link #handOverBuffer} then also unlocks
+   * the buffer.
+   */
+  void setOverlapping(boolean overlapping);
+
+  /** Completes when the cache of the previous process is verified, or if there was none. */
+  CompletableFuture<Void> getCacheVerifiedFuture();
+
   /** Reverts {@link #stop}. Reservations succeed again once its checkpoint has been replaced. */
   CompletableFuture<Void> resume();
 

@@ -99,8 +99,20 @@ public final class LocalBlockStore implements BlockStore {
       FileAccess files,
       ByteBufAllocator allocator,
       Listener listener) {
+    return open(settings, platform, files, allocator, listener, /* overlapping= */ false);
+  }
+
+  /** As the other method, with the initial value of {@link #setOverlapping}. */
+  public static CompletableFuture<BlockStore> open(
+      StorageSettings settings,
+      Platform platform,
+      FileAccess files,
+      ByteBufAllocator allocator,
+      Listener listener,
+      boolean overlapping) {
     LocalBlockStore store =
         new LocalBlockStore(new StoreContext(settings, platform, allocator, listener), files);
+    store.setOverlapping(overlapping);
     store.handoff.open(files);
     return store
         .lock
@@ -312,6 +324,16 @@ public final class LocalBlockStore implements BlockStore {
   }
 
   @Override
+  public void setOverlapping(boolean overlapping) {
+    lock.run(() -> context.overlapping = overlapping);
+  }
+
+  @Override
+  public CompletableFuture<Void> getCacheVerifiedFuture() {
+    return handoff.getVerifiedFuture();
+  }
+
+  @Override
   public CompletableFuture<Void> resume() {
     return callAsync(checkpointer::resume);
   }
@@ -347,12 +369,12 @@ public final class LocalBlockStore implements BlockStore {
 
   @Override
   public CompletableFuture<Void> drainDisk(Path directory) {
-    return callAsync(() -> diskChanges.drainDisk(directory.toAbsolutePath().normalize()));
+    return changeDisks(() -> diskChanges.drainDisk(directory.toAbsolutePath().normalize()));
   }
 
   @Override
   public CompletableFuture<Void> discardDisk(Path directory) {
-    return callAsync(() -> diskChanges.discardDisk(directory.toAbsolutePath().normalize()));
+    return changeDisks(() -> diskChanges.discardDisk(directory.toAbsolutePath().normalize()));
   }
 
   @Override
@@ -360,7 +382,7 @@ public final class LocalBlockStore implements BlockStore {
     if (!directory.isAbsolute()) {
       throw new IllegalArgumentException("directory " + directory + " is not an absolute path");
     }
-    return callAsync(() -> diskChanges.addDisk(directory.normalize()));
+    return changeDisks(() -> diskChanges.addDisk(directory.normalize()));
   }
 
   @Override
@@ -419,7 +441,7 @@ public final class LocalBlockStore implements BlockStore {
       return;
     }
     disks.getDisks().forEach(Disk::tick);
-    if (recoveryResult != null) {
+    if (recoveryResult != null && !context.overlapping) {
       diskChanges.tick();
       buffer.getCache().expirePriorities();
       standbyLoader.tick();
@@ -433,6 +455,16 @@ public final class LocalBlockStore implements BlockStore {
   private void releaseRun(Run run) {
     flusher.remove(run);
     buffer.evict(run);
+  }
+
+  private CompletableFuture<Void> changeDisks(Supplier<CompletableFuture<Void>> change) {
+    return callAsync(
+        () -> {
+          if (context.overlapping) {
+            throw new StorageException("the server is restarting; repeat the command");
+          }
+          return change.get();
+        });
   }
 
   /** Starts {@code action} under the lock. Callbacks on the result never run under it. */

@@ -10,6 +10,7 @@ import io.faro.core.block.BlockFormat;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.SystemPlatform;
+import io.faro.storage.file.FileAccess;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -72,6 +73,10 @@ abstract class StoreFixture {
   }
 
   RecoveryResult open() {
+    return open(files, /* overlapping= */ false);
+  }
+
+  RecoveryResult open(FileAccess storeFiles, boolean overlapping) {
     SystemPlatform platform = new SystemPlatform((thread, failure) -> taskFailures.add(failure));
     platforms.add(platform);
     StorageSettings settings =
@@ -104,7 +109,9 @@ abstract class StoreFixture {
             returnReports.add(reason);
           }
         };
-    store = LocalBlockStore.open(settings, platform, files, allocator, listener).join();
+    store =
+        LocalBlockStore.open(settings, platform, storeFiles, allocator, listener, overlapping)
+            .join();
     return store.getRecoveryResult();
   }
 

@@ -38,6 +38,7 @@ import picocli.CommandLine.Command;
       FullBufferScenario.class,
       SplitStormScenario.class,
       SlowRestartScenario.class,
+      HandoverScenario.class,
       ThroughputScenario.class,
       WideShuffleScenario.class,
       FanOutScenario.class,

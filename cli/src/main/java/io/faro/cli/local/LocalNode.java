@@ -61,6 +61,11 @@ public final class LocalNode {
     return supervisor.findProcess();
   }
 
+  /** Returns the process that is to replace the node's, while both run. */
+  public Optional<Process> findSuccessor() {
+    return supervisor.findSuccessor();
+  }
+
   /** Returns the pid of the node's process, or nothing while it is down. */
   public OptionalLong getPid() {
     return findProcess().stream().mapToLong(Process::pid).findFirst();

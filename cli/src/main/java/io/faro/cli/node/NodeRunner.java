@@ -6,17 +6,21 @@ import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import ch.qos.logback.classic.Level;
 import io.faro.cli.config.Logging;
 import io.faro.cli.config.PropertiesFiles;
+import io.faro.cli.supervisor.HandoverFiles;
 import io.faro.cli.supervisor.NodeKind;
 import io.faro.cli.supervisor.PidFile;
 import io.faro.cli.supervisor.StateDirectory;
 import io.faro.cli.supervisor.VersionCheck;
 import io.faro.core.NodeLifecycle;
+import io.faro.core.Predecessor;
+import io.faro.core.Successor;
 import io.faro.core.Version;
 import io.faro.core.config.Configuration;
 import io.faro.core.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToIntBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ public final class NodeRunner implements NodeLifecycle {
   /** Null if the node has no supervisor. */
   private final @Nullable StateDirectory state;
 
+  private final @Nullable Predecessor predecessor;
   private final NodeKind kind;
   private final Supplier<Map<String, String>> entries;
   private final Configuration startConfiguration;
@@ -39,12 +44,14 @@ public final class NodeRunner implements NodeLifecycle {
 
   private NodeRunner(
       @Nullable StateDirectory state,
+      @Nullable Predecessor predecessor,
       NodeKind kind,
       Supplier<Map<String, String>> entries,
       Configuration startConfiguration,
       @Nullable Path configurationFile) {
     this.startConfiguration = startConfiguration;
     this.state = state;
+    this.predecessor = predecessor;
     this.kind = kind;
     this.entries = entries;
     this.configurationFile = configurationFile;
@@ -70,10 +77,23 @@ public final class NodeRunner implements NodeLifecycle {
     Logging.configure(Level.INFO);
     String statePath = System.getenv(StateDirectory.ENVIRONMENT_VARIABLE);
     StateDirectory state = statePath == null ? null : new StateDirectory(Path.of(statePath));
-    try (PidFile unused = state == null ? null : PidFile.acquire(state.getNodePidFile())) {
-      Configuration configuration = Configuration.parse(entries.get(), CheckMain.getOptions(kind));
+    Supplier<Configuration> configurations =
+        () -> Configuration.parse(entries.get(), CheckMain.getOptions(kind));
+    String handoverId = System.getenv(HandoverFiles.ID_VARIABLE);
+    try {
+      Takeover takeover = null;
+      if (state != null && handoverId != null) {
+        takeover = new Takeover(new HandoverFiles(state), handoverId);
+        if (!takeover.awaitOwnership(configurations)) {
+          return EXIT_STOPPED;
+        }
+      } else if (state != null) {
+        PidFile.acquireUntilExit(state.getNodePidFile());
+      }
+      Configuration configuration = configurations.get();
       return node.applyAsInt(
-          configuration, new NodeRunner(state, kind, entries, configuration, configurationFile));
+          configuration,
+          new NodeRunner(state, takeover, kind, entries, configuration, configurationFile));
     } catch (ConfigurationException e) {
       LOG.error("Invalid configuration: {}", e.getMessage());
       return EXIT_MISCONFIGURED;
@@ -84,6 +104,18 @@ public final class NodeRunner implements NodeLifecycle {
       LOG.error("Unexpected failure", e);
       return EXIT_FAILED;
     }
+  }
+
+  @Override
+  public Optional<Predecessor> findPredecessor() {
+    return Optional.ofNullable(predecessor);
+  }
+
+  @Override
+  public Optional<Successor> findSuccessor() {
+    return state == null || System.getenv(HandoverFiles.SUPPORT_VARIABLE) == null
+        ? Optional.empty()
+        : Optional.of(new SupervisedSuccessor(new HandoverFiles(state)));
   }
 
   @Override

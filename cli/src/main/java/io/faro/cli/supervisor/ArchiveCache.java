@@ -46,6 +46,7 @@ final class ArchiveCache {
   private final NodeLauncher launcher;
   private final Path directory;
   private final Path classListFile;
+  private final Path successorListFile;
   private final Thread thread = new Thread(this::runUpdates, "faro-archive-cache");
 
   /** The archives that could not be written. They are not tried again until a jar changes. */
@@ -58,6 +59,7 @@ final class ArchiveCache {
     this.launcher = launcher;
     this.directory = state.path().resolve("class-archives");
     this.classListFile = state.path().resolve("loaded-classes");
+    this.successorListFile = state.path().resolve("successor-classes");
     thread.setDaemon(true);
   }
 
@@ -74,11 +76,13 @@ final class ArchiveCache {
   }
 
   /** Returns the JVM options for a node of {@code version}; none unless the cache has started. */
-  List<String> getJvmOptions(String version) {
+  List<String> getJvmOptions(String version, boolean successor) {
     if (!thread.isAlive()) {
       return List.of();
     }
-    List<String> options = new ArrayList<>(List.of("-XX:DumpLoadedClassList=" + classListFile));
+    List<String> options =
+        new ArrayList<>(
+            List.of("-XX:DumpLoadedClassList=" + (successor ? successorListFile : classListFile)));
     try {
       Path file = getArchivePath(version);
       if (Files.exists(file)) {
@@ -89,6 +93,13 @@ final class ArchiveCache {
       LOG.warn("Starting version {} without a cached class archive: {}", version, e.toString());
     }
     return options;
+  }
+
+  /** Takes later archives from the classes of the successor, which is now the node. */
+  void promoteSuccessor() {
+    if (thread.isAlive() && !successorListFile.toFile().renameTo(classListFile.toFile())) {
+      LOG.warn("Cannot rename {}", successorListFile);
+    }
   }
 
   /**

@@ -39,6 +39,14 @@ public record NodeLauncher(
                 getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE)));
   }
 
+  /** Returns whether {@code version} can take over from a running server. */
+  boolean supportsHandover(String version) throws IOException {
+    checkInstalled(version);
+    return version.equals(Version.CURRENT)
+        || Files.readAllLines(getLibraryDirectory(version).resolve(JavaCommand.NODE_OPTIONS_FILE))
+            .contains(HandoverFiles.PROTOCOL_OPTION);
+  }
+
   /** Returns the versions in {@code versionsDirectory}, the most recently modified first. */
   List<String> listInstalledVersions() throws IOException {
     if (!Files.isDirectory(versionsDirectory)) {
@@ -67,9 +75,7 @@ public record NodeLauncher(
 
   /** Returns the executable and the default JVM options of {@code version}. */
   List<String> buildJavaCommand(String version) throws IOException {
-    if (!isInstalled(version)) {
-      throw new IOException("version " + version + " is not installed in " + versionsDirectory);
-    }
+    checkInstalled(version);
     List<String> command = new ArrayList<>(List.of(JavaCommand.getExecutable()));
     if (version.equals(Version.CURRENT)) {
       command.addAll(JavaCommand.readOptions(JavaCommand.NODE_OPTIONS_FILE));
@@ -85,6 +91,12 @@ public record NodeLauncher(
     }
     String jars = getLibraryDirectory(version).resolve("*").toString();
     return mainClass.equals(kind.getMainClass()) ? jars : jars + File.pathSeparator + classPath;
+  }
+
+  private void checkInstalled(String version) throws IOException {
+    if (!isInstalled(version)) {
+      throw new IOException("version " + version + " is not installed in " + versionsDirectory);
+    }
   }
 
   private Path getLibraryDirectory(String version) {

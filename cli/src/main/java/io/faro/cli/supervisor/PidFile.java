@@ -12,6 +12,8 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * A file with the pid of the process that locks it. The lock ends with the process, so a reused pid
@@ -22,6 +24,9 @@ import java.util.OptionalLong;
  */
 public final class PidFile implements AutoCloseable {
   private static final int MAX_LENGTH = 32;
+
+  /** Keeps the garbage collector from closing them. */
+  private static final Queue<PidFile> PERMANENT_FILES = new ConcurrentLinkedQueue<>();
 
   private final FileChannel channel;
 
@@ -43,6 +48,11 @@ public final class PidFile implements AutoCloseable {
       channel.close();
       throw e;
     }
+  }
+
+  /** As {@link #acquire}, for a lock that only the end of the process releases. */
+  public static void acquireUntilExit(Path file) throws IOException {
+    PERMANENT_FILES.add(acquire(file));
   }
 
   /** Returns the pid of the other process that locks {@code file}, if there is one. */

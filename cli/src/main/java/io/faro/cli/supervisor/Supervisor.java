@@ -9,9 +9,11 @@ import io.faro.core.Version;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,7 @@ public final class Supervisor {
   private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
   private static final Duration BACKOFF_STEP = Duration.ofMillis(250);
   private static final int MAX_BACKOFF_STEPS = 40;
+  private static final Duration SUCCESSOR_POLL_INTERVAL = Duration.ofMillis(200);
 
   /**
    * The timing of a supervisor.
@@ -44,9 +47,13 @@ public final class Supervisor {
   private final Consumer<Process> startListener;
   private final VersionSelector versionSelector;
   private final ArchiveCache archiveCache;
+  private final HandoverFiles handoverFiles;
+  private final SuccessorSlot successor;
   private final Thread thread;
 
   private @Nullable Process process;
+  private String runningVersion = "";
+  private String loggedSuccessorFailure = "";
   private boolean held;
   private boolean stopping;
   private boolean forceStop;
@@ -74,6 +81,8 @@ public final class Supervisor {
             launcher::isInstalled,
             version -> TargetVersionLookup.isReturnPermitted(launcher, version));
     this.archiveCache = new ArchiveCache(state, launcher);
+    this.handoverFiles = new HandoverFiles(state);
+    this.successor = new SuccessorSlot(handoverFiles, this::startSuccessor);
     this.thread = new Thread(this::superviseNode, "faro-supervisor-" + state.path().getFileName());
     thread.setDaemon(true);
   }
@@ -96,6 +105,11 @@ public final class Supervisor {
     return Optional.ofNullable(process).filter(Process::isAlive);
   }
 
+  /** Returns the process that is to replace the node's, while both run. */
+  public synchronized Optional<Process> findSuccessor() {
+    return successor.findProcess();
+  }
+
   /** Returns whether the node runs and has finished its start-up. */
   public synchronized boolean isReady() {
     return findProcess().isPresent() && state.exists(READY_VERSION);
@@ -113,7 +127,7 @@ public final class Supervisor {
         && process.exitValue() == NodeLifecycle.EXIT_REMOVED;
   }
 
-  /** Returns the number of processes started. */
+  /** Returns the number of processes that have been the node. */
   public synchronized int getStartCount() {
     return startCount;
   }
@@ -140,7 +154,8 @@ public final class Supervisor {
     stopping = true;
     forceStop |= force;
     recordRestartExpected();
-    findProcess().ifPresent(force ? Process::destroyForcibly : Process::destroy);
+    Stream.concat(findProcess().stream(), findSuccessor().stream())
+        .forEach(force ? Process::destroyForcibly : Process::destroy);
     notifyAll();
   }
 
@@ -167,7 +182,9 @@ public final class Supervisor {
             archiveCache.stop();
             return;
           }
-          awaitExit(started.get());
+          while (started.isPresent()) {
+            started = awaitExit(started.get());
+          }
         } catch (IOException e) {
           LOG.error("{}: cannot start the node: {}", state.path(), e.toString());
           scheduleStart(true);
@@ -192,40 +209,112 @@ public final class Supervisor {
       return Optional.empty();
     }
     skipDelay = false;
-    String version = versionSelector.selectVersion();
+    // The state directory may have failed in a handover.
+    successor.killProcess();
+    handoverFiles.delete(HandoverFiles.Writer.PREDECESSOR);
+    runningVersion = versionSelector.selectVersion();
     state.delete(READY_VERSION);
     recordRestartExpected();
+    process = startProcess(runningVersion, null);
+    startCount++;
+    return Optional.of(process);
+  }
+
+  private Optional<Process> startSuccessor(String targetVersion, String handoverId)
+      throws IOException {
+    String version = targetVersion.isEmpty() ? runningVersion : targetVersion;
+    return launcher.supportsHandover(version)
+        ? Optional.of(startProcess(version, handoverId))
+        : Optional.empty();
+  }
+
+  private Process startProcess(String version, @Nullable String handoverId) throws IOException {
     ProcessBuilder builder =
-        new ProcessBuilder(launcher.buildCommand(version, archiveCache.getJvmOptions(version)))
+        new ProcessBuilder(
+                launcher.buildCommand(
+                    version, archiveCache.getJvmOptions(version, handoverId != null)))
             .redirectOutput(output)
             .redirectErrorStream(true);
     builder.environment().put(StateDirectory.ENVIRONMENT_VARIABLE, state.path().toString());
     builder.environment().putAll(VersionCheck.getEnvironment(launcher));
-    process = builder.start();
-    startCount++;
-    startListener.accept(process);
-    LOG.info("{}: started version {} as process {}", state.path(), version, process.pid());
-    return Optional.of(process);
+    // A restart delay stands for an outage, which a successor would skip.
+    if (timing.restartDelay().isZero()) {
+      builder.environment().put(HandoverFiles.SUPPORT_VARIABLE, "true");
+    }
+    if (handoverId != null) {
+      builder.environment().put(HandoverFiles.ID_VARIABLE, handoverId);
+    }
+    Process started = builder.start();
+    startListener.accept(started);
+    LOG.info(
+        "{}: started version {} as {} {}",
+        state.path(),
+        version,
+        handoverId == null ? "process" : "successor",
+        started.pid());
+    return started;
+  }
+
+  /** A failure of the state directory must not end the supervision of the running node. */
+  private synchronized void updateSuccessor() {
+    try {
+      successor.update(/* permitted= */ !held && !stopping);
+    } catch (IOException e) {
+      if (!e.toString().equals(loggedSuccessorFailure)) {
+        loggedSuccessorFailure = e.toString();
+        LOG.warn("{}: cannot supervise a successor: {}", state.path(), loggedSuccessorFailure);
+      }
+    }
+  }
+
+  private synchronized boolean hasReleasedOwnership() throws IOException {
+    return successor.isReleased();
+  }
+
+  /** Makes the successor the node, unless it has exited too. */
+  private synchronized Optional<Process> promoteSuccessor() throws IOException {
+    Optional<Process> promoted = successor.takeProcess();
+    if (promoted.isPresent()) {
+      process = promoted.get();
+      startCount++;
+      failedStartCount = 0;
+      archiveCache.promoteSuccessor();
+      runningVersion = versionSelector.selectVersion();
+      LOG.info("{}: process {} has taken over", state.path(), process.pid());
+    }
+    return promoted;
   }
 
   /**
    * A supervisor that was killed leaves its node running. This one takes it over until it exits.
    */
   private synchronized void awaitOrphanExit() throws IOException, InterruptedException {
-    OptionalLong pid = PidFile.findOwner(state.getNodePidFile());
-    if (pid.isEmpty()) {
+    List<Long> pids = listRunningPids();
+    if (pids.isEmpty()) {
       return;
     }
     LOG.warn(
-        "{}: supervising process {}, which was already running", state.path(), pid.getAsLong());
+        "{}: supervising process {}, which was already running",
+        state.path(),
+        pids.get(pids.size() - 1));
     recordRestartExpected();
-    Optional<ProcessHandle> orphan = ProcessHandle.of(pid.getAsLong());
-    while (PidFile.findOwner(state.getNodePidFile()).equals(pid)) {
+    for (; !pids.isEmpty(); pids = listRunningPids()) {
       if (stopping) {
-        orphan.ifPresent(forceStop ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
+        pids.stream()
+            .flatMap(pid -> ProcessHandle.of(pid).stream())
+            .forEach(forceStop ? ProcessHandle::destroyForcibly : ProcessHandle::destroy);
       }
       wait(BACKOFF_STEP.toMillis());
     }
+  }
+
+  /** A successor unlocks its own file after it has locked the node's, hence this order. */
+  private List<Long> listRunningPids() throws IOException {
+    return LongStream.concat(
+            PidFile.findOwner(handoverFiles.getSuccessorPidFile()).stream(),
+            PidFile.findOwner(state.getNodePidFile()).stream())
+        .boxed()
+        .toList();
   }
 
   /** A server keeps its buffer for the next process only if there will be one. */
@@ -241,11 +330,27 @@ public final class Supervisor {
     return skipDelay || System.nanoTime() - nextStartNanos >= 0;
   }
 
-  private void awaitExit(Process running) throws IOException, InterruptedException {
+  /**
+   * Serves the node's requests for a successor, and returns whether it exited within the timeout.
+   */
+  private boolean waitForExit(Process running, long timeoutNanos) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    while (!running.waitFor(
+        Math.min(timeoutNanos, SUCCESSOR_POLL_INTERVAL.toNanos()), NANOSECONDS)) {
+      if (System.nanoTime() - startNanos >= timeoutNanos) {
+        return false;
+      }
+      updateSuccessor();
+    }
+    return true;
+  }
+
+  /** Returns the successor, if one has taken over. */
+  private Optional<Process> awaitExit(Process running) throws IOException, InterruptedException {
     long trialNanos = timing.trialPeriod().toNanos();
     boolean startedOnTrial = versionSelector.isOnTrial();
-    if (startedOnTrial && !running.waitFor(trialNanos, NANOSECONDS)) {
-      if (state.exists(READY_VERSION)) {
+    if (startedOnTrial && !waitForExit(running, trialNanos)) {
+      if (state.exists(READY_VERSION) || hasReleasedOwnership()) {
         versionSelector.confirmTrial();
       } else if (versionSelector.abandonTrial("was not ready after " + timing.trialPeriod())) {
         running.destroy();
@@ -254,8 +359,18 @@ public final class Supervisor {
         }
       }
     }
-    int exitCode = running.waitFor();
+    waitForExit(running, Long.MAX_VALUE);
+    int exitCode = running.exitValue();
     LOG.info("{}: process {} exited with code {}", state.path(), running.pid(), exitCode);
+    if (hasReleasedOwnership()) {
+      // The process has stopped as planned, whatever its exit code.
+      versionSelector.recordExit(NodeLifecycle.EXIT_STOPPED, /* wasReady= */ true);
+      scheduleStart(/* startFailed= */ false);
+      return promoteSuccessor();
+    }
+    synchronized (this) {
+      successor.killProcess();
+    }
     boolean failed = exitCode != NodeLifecycle.EXIT_STOPPED;
     boolean startFailed = failed && !state.exists(READY_VERSION);
     if (startFailed) {
@@ -273,6 +388,7 @@ public final class Supervisor {
       adoptTargetVersion();
     }
     scheduleStart(startFailed);
+    return Optional.empty();
   }
 
   /** Lets a rollback reach a server that is not running. */

@@ -57,6 +57,8 @@ final class VersionSelector {
         state.write(TRIAL_VERSION, targetVersion.get());
       }
     }
+    // A successor may have served while no supervisor ran.
+    recordReadiness(isOnTrial() && state.read(READY_VERSION).equals(state.read(TRIAL_VERSION)));
     state.delete(TARGET_VERSION);
     String stableVersion = state.read(STABLE_VERSION).orElseThrow();
     Optional<String> trialVersion = state.read(TRIAL_VERSION);

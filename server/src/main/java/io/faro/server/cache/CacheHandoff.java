@@ -49,6 +49,7 @@ public final class CacheHandoff {
   private Set<Address> standbyPeers = Set.of();
   private boolean inNextWave;
   private boolean draining;
+  private boolean overlapExpected;
   private int tickCount;
 
   public CacheHandoff(BlockStore store, ConnectionPool connections) {
@@ -76,6 +77,16 @@ public final class CacheHandoff {
   public void setDraining(boolean value) {
     if (draining != value) {
       draining = value;
+      sendCachedGroups();
+    }
+  }
+
+  /**
+   * A successor that overlaps this process serves its cache without a gap, so no peer need load it.
+   */
+  public void setOverlapExpected(boolean value) {
+    if (overlapExpected != value) {
+      overlapExpected = value;
       sendCachedGroups();
     }
   }
@@ -115,6 +126,10 @@ public final class CacheHandoff {
   private void sendCachedGroups() {
     long earlyBytes =
         inNextWave ? store.getStatistics().bufferCapacityBytes() / EARLY_HANDOFF_DIVISOR : 0;
+    if (overlapExpected) {
+      sendGroups(List.of());
+      return;
+    }
     sendGroups(store.listCachedGroups(draining ? Long.MAX_VALUE : earlyBytes));
   }
 

@@ -16,6 +16,7 @@ public final class PhaseState {
   private volatile long startMapVersion;
   private volatile boolean isolated;
   private volatile boolean registered;
+  private volatile boolean successorListening;
   private volatile List<Integer> silentServerIds = List.of();
 
   public void setStartMapVersion(long version) {
@@ -57,6 +58,10 @@ public final class PhaseState {
     registered = true;
   }
 
+  public void setSuccessorListening() {
+    successorListening = true;
+  }
+
   public PhaseNotice toNotice() {
     State current = state;
     return PhaseNotice.newBuilder()
@@ -64,6 +69,7 @@ public final class PhaseState {
         .setWriteRefusal(current.refusal)
         .setStartMapVersion(startMapVersion)
         .setIsolated(isolated)
+        .setSuccessorListening(successorListening)
         .setUnregistered(!registered)
         .addAllSilentServerIds(silentServerIds)
         .build();

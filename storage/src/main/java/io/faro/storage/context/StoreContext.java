@@ -24,6 +24,10 @@ public final class StoreContext {
   public final LongAdder diskReadBytes = new LongAdder();
   public final LongAdder restoredBytes = new LongAdder();
   public final LongAdder dataLossCount = new LongAdder();
+
+  /** As in {@link BlockStore#setOverlapping}. Guarded by the store lock. */
+  public boolean overlapping;
+
   private final BlockStore.Listener listener;
   private final AtomicInteger pendingReturnCount = new AtomicInteger();
 

@@ -8,6 +8,7 @@ import io.faro.storage.file.FileAccess;
 import io.faro.storage.file.FileAccess.Mode;
 import io.faro.storage.file.FileAccess.OpenFile;
 import io.faro.storage.file.FileAccess.Space;
+import io.faro.storage.file.ReleasableFileAccess;
 import io.faro.storage.format.IdentityFile;
 import io.faro.storage.format.IdentityFile.DrainState;
 import java.io.Closeable;
@@ -444,6 +445,9 @@ public final class Disk {
 
   /** Runs on the thread whose operation failed, with no lock held. */
   private void handleFailure(IOException failure, boolean writing) {
+    if (failure instanceof ReleasableFileAccess.ReleasedException) {
+      return;
+    }
     boolean full = writing && isFull();
     context.lock.run(
         () -> {

@@ -29,9 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A buffer in a file of a tmpfs. Its process locks the file until it exits, so that no two
- * processes use its pages. A file that was handed over ends with the manifest and the manifest's
- * int32 length. See journal/buffer-handoff.md.
+ * A buffer in a file of a tmpfs. Its process locks the file until it exits or calls {@link
+ * #unlock}, so that no two processes write its pages. A file that was handed over ends with the
+ * manifest and the manifest's int32 length. See journal/buffer-handoff.md.
  */
 public final class LocalSharedMemory implements SharedMemory, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalSharedMemory.class);
@@ -107,7 +107,11 @@ public final class LocalSharedMemory implements SharedMemory, Closeable {
           || claimed.size() < byteCount) {
         throw new IOException(handoffFile + " is another user's, in use or truncated");
       }
-      claimed.truncate(byteCount);
+      // Only the manifest is removed, because the previous process may still read a later slab.
+      long endPosition = claimed.size() - Integer.BYTES;
+      claimed.truncate(
+          Math.max(
+              byteCount, endPosition - readRange(claimed, endPosition, Integer.BYTES).getInt()));
       List<ByteBuffer> slabs = new ArrayList<>(slabCount);
       for (long position = 0; position < byteCount; position += MAX_MAPPING_BYTES) {
         ByteBuffer mapping =
@@ -160,6 +164,11 @@ public final class LocalSharedMemory implements SharedMemory, Closeable {
     }
     reaper.announceHandoff(getHandoffFile(incarnation), checkpointFile);
     Files.move(file, getHandoffFile(incarnation), ATOMIC_MOVE);
+  }
+
+  @Override
+  public void unlock() throws IOException {
+    channel.close();
   }
 
   @Override

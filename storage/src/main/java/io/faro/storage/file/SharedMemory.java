@@ -20,7 +20,7 @@ public interface SharedMemory {
   /**
    * Replaces this process's empty file by that of {@code incarnation}, and returns its first slabs.
    *
-   * @throws IOException if that file is too short, or its process still runs
+   * @throws IOException if that file is too short, or its process still locks it
    */
   List<ByteBuffer> claim(long incarnation, int slabCount, int slabBytes) throws IOException;
 
@@ -36,6 +36,12 @@ public interface SharedMemory {
 
   /** Keeps the file for the next process, until {@code checkpointFile} is replaced or deleted. */
   void handOver(long incarnation, ByteBuffer manifest, Path checkpointFile) throws IOException;
+
+  /**
+   * Lets the next process claim the file that was handed over while this one still reads its slabs.
+   * This one must allocate no page any more, and that one none until this one has ended.
+   */
+  void unlock() throws IOException;
 
   /** Deletes the file unless it was handed over. Its slabs stay valid. */
   void release();

@@ -40,7 +40,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class BufferHandoff {
   private static final Logger LOG = LoggerFactory.getLogger(BufferHandoff.class);
-  private static final int VERIFIER_THREADS = 2;
+
+  /** A verifier checks this much in about half a second. A store has 2 to 16. */
+  private static final long BUFFER_BYTES_PER_VERIFIER = 4L << 30;
 
   private record InheritedRun(Run run, boolean retained, PagedBytes pages) {}
 
@@ -55,6 +57,7 @@ public final class BufferHandoff {
   /** The most valuable first. Guarded by the store lock, as are the next fields. */
   private final Deque<InheritedRun> unverifiedRuns = new ArrayDeque<>();
 
+  private final CompletableFuture<Void> verified = new CompletableFuture<>();
   private int activeVerifierCount;
   private int corruptRunCount;
   private volatile @Nullable SharedMemory memory;
@@ -93,12 +96,14 @@ public final class BufferHandoff {
     return CompletableFuture.supplyAsync(
         () -> {
           SharedMemory shared = memory;
-          if (shared == null) {
-            return false;
+          boolean restored = shared != null && incarnation != 0 && tryClaim(shared, incarnation);
+          if (shared != null) {
+            pool.setSharedMemory(shared);
+            executor.execute(() -> deleteStaleFiles(shared));
           }
-          boolean restored = incarnation != 0 && tryClaim(shared, incarnation);
-          pool.setSharedMemory(shared);
-          executor.execute(() -> deleteStaleFiles(shared));
+          if (!restored) {
+            verified.complete(null);
+          }
           return restored;
         },
         executor);
@@ -126,12 +131,19 @@ public final class BufferHandoff {
           try {
             shared.handOver(
                 incarnation, manifest.encode(), directories.get(0).resolve(FileNames.CHECKPOINT));
+            if (context.lock.call(() -> context.overlapping)) {
+              shared.unlock();
+            }
             LOG.info("Handed {} cached runs over to the next process", runs.size());
           } catch (IOException e) {
             LOG.warn("Cannot hand the cache over: {}", e.toString());
           }
         },
         executor);
+  }
+
+  public CompletableFuture<Void> getVerifiedFuture() {
+    return verified;
   }
 
   /** Call it with the store lock held. */
@@ -201,8 +213,10 @@ public final class BufferHandoff {
       }
     }
     long startNanos = context.platform.getNanoTime();
-    Executor verifiers = context.platform.newBlockingExecutor("buffer-verify", VERIFIER_THREADS);
-    for (; activeVerifierCount < VERIFIER_THREADS; activeVerifierCount++) {
+    int threadCount =
+        (int) Math.max(2, Math.min(16, context.settings.bufferBytes() / BUFFER_BYTES_PER_VERIFIER));
+    Executor verifiers = context.platform.newBlockingExecutor("buffer-verify", threadCount);
+    for (; activeVerifierCount < threadCount; activeVerifierCount++) {
       verifiers.execute(() -> verifyNextRun(verifiers, new RunVerifier(), startNanos));
     }
   }
@@ -231,6 +245,7 @@ public final class BufferHandoff {
           context.restoredBytes.sum(),
           (context.platform.getNanoTime() - startNanos) / 1_000_000,
           corruptRunCount);
+      context.lock.defer(() -> verified.complete(null));
     }
     return Optional.ofNullable(unverifiedRuns.poll());
   }

@@ -2,6 +2,7 @@ package io.faro.storage.read;
 
 import static java.util.Objects.requireNonNull;
 
+import io.faro.storage.StorageException;
 import io.faro.storage.buffer.PinnedRun;
 import io.faro.storage.buffer.RunBuffer;
 import io.faro.storage.catalog.SegmentFiles;
@@ -95,6 +96,9 @@ final class RunLoad {
     int offset =
         context.lock.call(
             () -> {
+              if (context.overlapping) {
+                throw new StorageException("the buffer belongs to the next process");
+              }
               buffer.ensureCapacity(buffer.getPool().roundUp(byteCount));
               return memory.bytes.extend(byteCount);
             });

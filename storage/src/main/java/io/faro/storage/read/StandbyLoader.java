@@ -80,6 +80,9 @@ public final class StandbyLoader {
   }
 
   private void startLoads() {
+    if (context.overlapping) {
+      return;
+    }
     for (Run run : standbyRuns) {
       if (!isLoadable(run)) {
         continue;

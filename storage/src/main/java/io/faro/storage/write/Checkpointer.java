@@ -72,7 +72,7 @@ public final class Checkpointer {
   }
 
   public boolean allowsAppends() {
-    return !stopped && stopSequence == 0;
+    return !stopped && stopSequence == 0 && !context.overlapping;
   }
 
   /** Continues after a recovered checkpoint. */

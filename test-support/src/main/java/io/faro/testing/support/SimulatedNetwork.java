@@ -44,7 +44,7 @@ public final class SimulatedNetwork {
   private record Binding(Host host, Function<ByteStream, StreamHandler> handlerFactory) {}
 
   private final Scheduler scheduler;
-  private final Map<Address, Binding> bindings = new HashMap<>();
+  private final Map<Address, List<Binding>> bindings = new HashMap<>();
   private final List<BiPredicate<String, String>> partitions = new ArrayList<>();
   private BiPredicate<String, String> isThrottled = (source, destination) -> false;
   private final Map<String, Duration> addedLatencies = new HashMap<>();
@@ -98,6 +98,7 @@ public final class SimulatedNetwork {
     private final CountingAllocator allocator = new CountingAllocator();
     private int socketLimit = Integer.MAX_VALUE;
     private int socketCount;
+    private boolean portSharing;
 
     private Host(SimulatedProcess process) {
       this.process = process;
@@ -110,6 +111,11 @@ public final class SimulatedNetwork {
     /** Makes {@link #connect} fail while this host has {@code socketLimit} open streams. */
     public void setSocketLimit(int socketLimit) {
       this.socketLimit = socketLimit;
+    }
+
+    /** As SO_REUSEPORT on each listener. */
+    public void setPortSharing(boolean enabled) {
+      portSharing = enabled;
     }
 
     /** Returns the bytes of the buffers that were allocated and not released. */
@@ -135,9 +141,11 @@ public final class SimulatedNetwork {
         throws IOException {
       Address boundAddress = new Address(process.getName(), address.port());
       Binding binding = new Binding(this, handlerFactory);
-      if (bindings.putIfAbsent(boundAddress, binding) != null) {
+      List<Binding> portBindings = bindings.computeIfAbsent(boundAddress, key -> new ArrayList<>());
+      if (!portBindings.stream().allMatch(other -> portSharing && other.host.portSharing)) {
         throw new IOException(boundAddress + " is in use");
       }
+      portBindings.add(binding);
       return new Listener() {
         @Override
         public Address getAddress() {
@@ -146,7 +154,7 @@ public final class SimulatedNetwork {
 
         @Override
         public void close() {
-          bindings.remove(boundAddress, binding);
+          portBindings.remove(binding);
         }
       };
     }
@@ -158,13 +166,16 @@ public final class SimulatedNetwork {
 
     @Override
     public void close() {
-      bindings.values().removeIf(binding -> binding.host().equals(this));
+      bindings.values().forEach(list -> list.removeIf(binding -> binding.host().equals(this)));
       List.copyOf(openStreams).stream().filter(s -> s.host.equals(this)).forEach(Stream::close);
     }
 
     private void accept(Address address, Stream client) {
-      Binding binding = bindings.get(address);
-      if (binding != null) {
+      List<Binding> listeners = bindings.getOrDefault(address, List.of());
+      if (!listeners.isEmpty()) {
+        Binding binding =
+            listeners.get(
+                listeners.size() == 1 ? 0 : scheduler.getRandom().nextInt(listeners.size()));
         Stream server = new Stream(binding.host(), process.getName(), binding.handlerFactory());
         server.peer = client;
         client.peer = server;

@@ -124,6 +124,11 @@ public final class SimulatedSharedMemory {
     }
 
     @Override
+    public void unlock() {
+      stepListener.beforeStep("unlockBuffer", DIRECTORY);
+    }
+
+    @Override
     public void release() {
       if (ownFile.incarnation == 0) {
         files.remove(ownFile);

@@ -16,14 +16,20 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.UnixChannelOption;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.StandardSocketOptions;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Objects;
@@ -42,6 +48,8 @@ public final class NettyNetwork implements Network {
   private static final Duration TRIM_INTERVAL = Duration.ofSeconds(10);
 
   private final Tls tls;
+  private final ChannelGroup listeners = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
+  private volatile boolean portSharing;
   private final EventLoopGroup group;
   private final PayloadAllocator allocator;
 
@@ -178,8 +186,12 @@ public final class NettyNetwork implements Network {
 
   /** Accepts connections, and lets {@code initializer} add handlers after the TLS handler. */
   public Listener bind(Address address, Consumer<Channel> initializer) throws IOException {
+    ServerBootstrap bootstrap = new ServerBootstrap();
+    if (portSharing) {
+      bootstrap.option(getReusePortOption(), true);
+    }
     ChannelFuture binding =
-        new ServerBootstrap()
+        bootstrap
             .group(group)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -201,6 +213,7 @@ public final class NettyNetwork implements Network {
       throw new IOException(
           "cannot listen on " + address + ": " + binding.cause(), binding.cause());
     }
+    listeners.add(binding.channel());
     int port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
     return new Listener() {
       @Override
@@ -213,6 +226,21 @@ public final class NettyNetwork implements Network {
         binding.channel().close();
       }
     };
+  }
+
+  /**
+   * Sets whether the present and later listeners share their ports with those of another process
+   * that does the same. Linux then distributes new connections among them.
+   */
+  public void setPortSharing(boolean enabled) {
+    portSharing = enabled;
+    listeners.forEach(listener -> listener.config().setOption(getReusePortOption(), enabled));
+  }
+
+  private static ChannelOption<Boolean> getReusePortOption() {
+    return Epoll.isAvailable()
+        ? UnixChannelOption.SO_REUSEPORT
+        : NioChannelOption.of(StandardSocketOptions.SO_REUSEPORT);
   }
 
   @Override

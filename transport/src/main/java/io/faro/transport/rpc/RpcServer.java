@@ -132,6 +132,17 @@ public final class RpcServer implements AutoCloseable {
     return refusedCredentialCount.get();
   }
 
+  /** Stops accepting. The open connections stay in use. */
+  public void stopListening() {
+    stopping = true;
+    if (listener != null) {
+      listener.close();
+    }
+    if (expiryTimer != null) {
+      expiryTimer.cancel();
+    }
+  }
+
   /**
    * Stops accepting, and closes each connection once its requests are answered. The future
    * completes when all are closed; the caller bounds the wait and then calls {@link #close}.
@@ -241,15 +252,5 @@ public final class RpcServer implements AutoCloseable {
   private void closeExpiredSessions() {
     long nowNanos = platform.getNanoTime();
     connectionsById.values().forEach(connection -> connection.closeIfExpired(nowNanos));
-  }
-
-  private void stopListening() {
-    stopping = true;
-    if (listener != null) {
-      listener.close();
-    }
-    if (expiryTimer != null) {
-      expiryTimer.cancel();
-    }
   }
 }

@@ -45,7 +45,7 @@ public enum HandoffFault {
     }
   }
 
-  private static void restart(SimulatedCluster cluster, SimulatedServer server) {
+  static void restart(SimulatedCluster cluster, SimulatedServer server) {
     var process = server.getProcess();
     server.requestStop();
     cluster.waitUntil("the restart", () -> !process.isAlive() && server.isRunning());

@@ -1,6 +1,9 @@
 package io.faro.testing.simulation;
 
 import io.faro.core.Address;
+import io.faro.core.Predecessor;
+import io.faro.core.Successor;
+import io.faro.server.Overlap;
 import io.faro.server.ServerSettings;
 import io.faro.server.ShuffleServer;
 import io.faro.server.Termination;
@@ -12,9 +15,14 @@ import io.faro.testing.support.SimulatedDisks;
 import io.faro.testing.support.SimulatedNetwork;
 import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.auth.KeyRing;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,6 +47,12 @@ final class SimulatedServer {
   private long crashStep = -1;
   private Runnable crashAction = this::losePower;
   private boolean handoffSupported = true;
+  private boolean overlapEnabled;
+  private @Nullable SimulatedSuccessor successor;
+  private CompletableFuture<ShuffleServer> successorServer = new CompletableFuture<>();
+  private int takeoverCount;
+  private final Map<Path, SimulatedProcess> lockOwners = new HashMap<>();
+  private final List<String> unlockedWrites = new ArrayList<>();
   private int plannedStopCount;
   private boolean removed;
   private boolean member = true;
@@ -150,6 +164,26 @@ final class SimulatedServer {
     handoffSupported = supported;
   }
 
+  /** Lets later processes overlap with their successors. */
+  void enableOverlap() {
+    overlapEnabled = true;
+  }
+
+  void killSuccessor() {
+    if (successor != null) {
+      successor.kill();
+    }
+  }
+
+  int getTakeoverCount() {
+    return takeoverCount;
+  }
+
+  /** Returns the disk operations and locks of a process while another had the directory's lock. */
+  List<String> getUnlockedWrites() {
+    return unlockedWrites;
+  }
+
   /** Makes the next process listen on another port. */
   void changeAddressAtNextStart() {
     addressChangePending = true;
@@ -193,30 +227,79 @@ final class SimulatedServer {
   void losePower() {
     String name = getHost();
     scheduler.schedule(restartDelay, network.partition((source, target) -> source.equals(name)));
+    killSuccessor();
     process.close();
     disks.losePower();
   }
 
   private SimulatedProcess startProcess() {
     SimulatedProcess newProcess = new SimulatedProcess(scheduler, getHost());
-    newProcess.addExitListener(this::onExit);
-    server =
+    successor = newSuccessor(newProcess);
+    server = startServer(newProcess, null, successor);
+    return newProcess;
+  }
+
+  private @Nullable SimulatedSuccessor newSuccessor(SimulatedProcess owner) {
+    return overlapEnabled
+        ? new SimulatedSuccessor(
+            scheduler,
+            owner,
+            operation -> beforeStep(owner, operation, Path.of("/state")),
+            this::startSuccessor)
+        : null;
+  }
+
+  /** Its own successor is not modelled. */
+  private SimulatedProcess startSuccessor(String targetVersion, Predecessor predecessor) {
+    if (!targetVersion.isEmpty()) {
+      updateSettings(targetVersion, getAddress());
+    }
+    SimulatedProcess newProcess = new SimulatedProcess(scheduler, getHost());
+    successorServer = startServer(newProcess, predecessor, null);
+    return newProcess;
+  }
+
+  private CompletableFuture<ShuffleServer> startServer(
+      SimulatedProcess owner, @Nullable Predecessor predecessor, @Nullable Successor nextProcess) {
+    owner.addExitListener(() -> onExit(owner));
+    SimulatedNetwork.Host host = network.attach(owner);
+    CompletableFuture<ShuffleServer> started =
         ShuffleServer.start(
             settings,
-            newProcess,
-            network.attach(newProcess),
-            newFileAccess(newProcess),
-            () -> keyRing);
-    server
+            owner,
+            host,
+            trackLocks(newFileAccess(owner), owner),
+            () -> keyRing,
+            new Overlap(predecessor, nextProcess, host::setPortSharing));
+    started
         .thenCompose(ShuffleServer::getTerminationFuture)
         .whenComplete(
             (termination, failure) -> {
-              if (newProcess.isAlive()) {
+              if (owner.isAlive()) {
                 onTermination(termination, failure);
-                newProcess.close();
+                owner.close();
               }
             });
-    return newProcess;
+    return started;
+  }
+
+  private FileAccess trackLocks(FileAccess files, SimulatedProcess owner) {
+    return new ForwardingFileAccess(files) {
+      @Override
+      public Closeable lockDirectory(Path directory) throws IOException {
+        super.lockDirectory(directory).close();
+        checkLockOwner(owner, "lock", directory);
+        lockOwners.put(directory, owner);
+        return () -> lockOwners.remove(directory, owner);
+      }
+    };
+  }
+
+  private void checkLockOwner(SimulatedProcess caller, String operation, Path directory) {
+    SimulatedProcess owner = lockOwners.getOrDefault(directory, caller);
+    if (!owner.equals(caller) && owner.isAlive()) {
+      unlockedWrites.add(operation + " in " + directory);
+    }
   }
 
   private FileAccess newFileAccess(SimulatedProcess owner) {
@@ -247,7 +330,18 @@ final class SimulatedServer {
     }
   }
 
-  private void onExit() {
+  private void onExit(SimulatedProcess exited) {
+    SimulatedProcess next = successor == null ? null : successor.getProcess();
+    if (exited.equals(next)) {
+      return;
+    }
+    if (next != null && next.isAlive()) {
+      process = next;
+      server = successorServer;
+      successor = null;
+      takeoverCount++;
+      return;
+    }
     Runnable task = afterNextExit;
     afterNextExit = null;
     if (task != null) {
@@ -294,6 +388,10 @@ final class SimulatedServer {
     }
     if (!caller.isAlive()) {
       throw new SimulatedProcess.KilledError();
+    }
+    // An fsync changes no content.
+    if (!operation.startsWith("sync")) {
+      checkLockOwner(caller, operation, path.resolveSibling(".").normalize());
     }
   }
 }

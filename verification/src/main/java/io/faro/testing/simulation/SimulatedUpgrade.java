@@ -73,7 +73,7 @@ final class SimulatedUpgrade {
   }
 
   /** Returns why the upgrade is not complete. Only a crash may pause it, and it is resumed. */
-  private String advanceUpgrade(boolean mayPause, Consumer<UpgradeStatus> observer) {
+  String advanceUpgrade(boolean mayPause, Consumer<UpgradeStatus> observer) {
     UpgradeStatus status = cluster.call(AdminMethods.GET_UPGRADE, Empty.getDefaultInstance());
     observer.accept(status);
     if (status.getState() == UpgradeState.UPGRADE_STATE_PAUSED) {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -105,6 +106,16 @@ public final class Simulation {
    * restart. The result's step count is that of the restart.
    */
   public static Result runHandoffFault(long seed, HandoffFault fault, long step) {
+    return runStepFault(seed, (cluster, server) -> fault.injectIntoRestart(cluster, server, step));
+  }
+
+  /** As {@link #runHandoffFault}, in an upgrade whose processes overlap. */
+  public static Result runOverlapFault(long seed, OverlapFault fault, long step) {
+    return runStepFault(seed, (cluster, server) -> fault.injectIntoUpgrade(cluster, server, step));
+  }
+
+  private static Result runStepFault(
+      long seed, ToLongBiFunction<SimulatedCluster, SimulatedServer> injector) {
     Simulation simulation = new Simulation(seed, 3, List.of(""));
     SimulatedCluster cluster = simulation.cluster;
     AtomicLong stepCount = new AtomicLong();
@@ -112,7 +123,7 @@ public final class Simulation {
         new Kind(
             "handoff-fault",
             Impact.MASKED,
-            server -> stepCount.set(fault.injectIntoRestart(cluster, server, step)));
+            server -> stepCount.set(injector.applyAsLong(cluster, server)));
     Result result =
         simulation.run(load -> simulation.injectFault(load, kind, cluster.getServers().get(0)));
     return new Result(

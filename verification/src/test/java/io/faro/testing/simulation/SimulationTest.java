@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class SimulationTest extends SimulationTestBase {
   private static final int SEED_COUNT = 120;
   private static final int CRASH_STEP_STRIDE = 5;
+  private static final int OVERLAP_STEP_COUNT = 20;
   private static final int HANDOFF_STEP_COUNT = 40;
 
   @Test
@@ -54,6 +55,24 @@ class SimulationTest extends SimulationTestBase {
         .forEach(
             step ->
                 assertThat(Simulation.runHandoffFault(1, fault, step).problems())
+                    .as("step %d", step)
+                    .isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void survivesAFaultAtEachStepOfTheProcessOverlap(OverlapFault fault) {
+    Simulation.Result undisturbed = Simulation.runOverlapFault(1, OverlapFault.NONE, 0);
+    assertThat(undisturbed.problems()).isEmpty();
+
+    // Most of the earlier steps are flushes.
+    long stepCount = undisturbed.stepCount();
+    LongStream.rangeClosed(0, stepCount)
+        .filter(step -> step > stepCount - OVERLAP_STEP_COUNT || step % (stepCount / 4) == 0)
+        .parallel()
+        .forEach(
+            step ->
+                assertThat(Simulation.runOverlapFault(1, fault, step).problems())
                     .as("step %d", step)
                     .isEmpty());
   }

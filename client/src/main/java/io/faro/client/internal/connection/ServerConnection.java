@@ -1,5 +1,6 @@
 package io.faro.client.internal.connection;
 
+import java.util.concurrent.CompletableFuture;
 import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.Credential;
@@ -93,6 +94,25 @@ final class ServerConnection {
     return needed;
   }
 
+  /**
+   * Connects to the server's next process. Requests use the present connection until then, and the
+   * server closes it when it has answered them. After a failure, that close starts a probe.
+   */
+  void connectToSuccessor() {
+    int startGeneration = generation;
+    context.runOnCompletion(
+        connect(startGeneration + 1, pool.getProbeCalls()),
+        (opened, failure) -> {
+          if (opened != null && startGeneration == generation && opened.getServerId() == link.getServerId()) {
+            generation++;
+            probeStartNanos = context.clock().getNanos();
+            onOpened(opened);
+          } else if (opened != null) {
+            opened.close();
+          }
+        });
+  }
+
   void disconnect() {
     setState(State.DISCONNECTED);
   }
@@ -119,13 +139,7 @@ final class ServerConnection {
   private void openConnection(int startGeneration, ServerCalls calls) {
     boolean charged = context.budget().tryAcquire(Purpose.PROBE, 0);
     long startNanos = context.clock().getNanos();
-    Credential credential = calls.getCredential();
-    Notification.Listener listener =
-        Methods.PHASE_CHANGED.newListener(
-            notice -> context.loop().execute(() -> onNotice(startGeneration, notice)));
-    context.runOnCompletion(
-        new RpcClient(context.platform(), context.network().getLinkNetwork(), () -> credential)
-            .connect(link.getMember().address(), listener),
+    context.runOnCompletion(connect(startGeneration, calls),
         (opened, failure) -> {
           Duration timeout = ServerLink.RESPONSIVE_PERIOD;
           if (charged && (failure == null || !context.clock().hasElapsed(startNanos, timeout))) {
@@ -139,6 +153,15 @@ final class ServerConnection {
             opened.close();
           }
         });
+  }
+
+  private CompletableFuture<RpcConnection> connect(int noticeGeneration, ServerCalls calls) {
+    Credential credential = calls.getCredential();
+    Notification.Listener listener =
+        Methods.PHASE_CHANGED.newListener(
+            notice -> context.loop().execute(() -> onNotice(noticeGeneration, notice)));
+    return new RpcClient(context.platform(), context.network().getLinkNetwork(), () -> credential)
+            .connect(link.getMember().address(), listener);
   }
 
   private void onOpened(RpcConnection opened) {

@@ -307,6 +307,13 @@ public final class ServerLink {
     }
     pool.getSilenceReports()
         .applyList(notice.getSilentServerIdsList(), previous.getSilentServerIdsList());
+    if (notice.getSuccessorListening() && !previous.getSuccessorListening()) {
+      if (isIdle(RESPONSIVE_PERIOD)) {
+        disconnect(State.CONNECTING, "has restarted");
+      } else {
+        connection.connectToSuccessor();
+      }
+    }
   }
 
   void onProbeFailed(RpcException failure, long ageNanos) {

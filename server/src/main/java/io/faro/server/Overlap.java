@@ -1,0 +1,20 @@
+package io.faro.server;
+
+import io.faro.core.Predecessor;
+import io.faro.core.Successor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The processes that may run beside a server on the same data directories.
+ *
+ * @param predecessor null unless the server takes over from a running process
+ * @param successor null if no supervisor would start one
+ * @param portSharing sets whether those processes may listen on this one's ports
+ */
+public record Overlap(
+    @Nullable Predecessor predecessor,
+    @Nullable Successor successor,
+    Consumer<Boolean> portSharing) {
+  public static final Overlap NONE = new Overlap(null, null, shared -> {});
+}
