@@ -1,5 +1,7 @@
 package io.faro.storage;
 
+import io.faro.storage.file.ReleasableFileAccess;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Durability;
@@ -56,6 +58,7 @@ abstract class StoreFixture {
 
   private final List<Throwable> taskFailures = new CopyOnWriteArrayList<>();
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+  private final List<ReleasableFileAccess> openFiles = new ArrayList<>();
   private final List<SystemPlatform> platforms = new ArrayList<>();
 
   @BeforeEach
@@ -73,7 +76,9 @@ abstract class StoreFixture {
   }
 
   RecoveryResult open() {
-    return open(files, /* overlapping= */ false);
+    ReleasableFileAccess storeFiles = new ReleasableFileAccess(files);
+    openFiles.add(storeFiles);
+    return open(storeFiles, /* overlapping= */ false);
   }
 
   RecoveryResult open(FileAccess storeFiles, boolean overlapping) {
@@ -120,6 +125,12 @@ abstract class StoreFixture {
     if (store != null) {
       store.close();
     }
+    // Unlike the end of a process, a close lets a file operation in progress finish.
+    for (ReleasableFileAccess storeFiles : openFiles) {
+      CompletableFuture<Void> released = storeFiles.release(Runnable::run);
+      waitUntil(() -> released.isDone() || files.blockedCount.get() > 0);
+    }
+    openFiles.clear();
     waitUntil(() -> allocator.metric().usedDirectMemory() == 0);
     platforms.forEach(SystemPlatform::close);
     platforms.clear();
