@@ -130,6 +130,9 @@ class UpgradeIT {
       try (TestApplication.Load unused = application.startLoad()) {
         cluster.getServers().forEach(LocalNode::hold);
         runAdmin(cluster, "upgrade start --target-version " + NEW).assertSuccess();
+        // A held supervisor starts no successor, which would find the fault before the exit.
+        await()
+            .until(() -> cluster.getServers().stream().anyMatch(node -> node.getPid().isEmpty()));
         Files.delete(library.resolve("faro-storage.jar"));
         cluster.getServers().forEach(LocalNode::release);
         runAdmin(cluster, "upgrade status --wait").assertFailure(1, "paused", NEW, OLD);

@@ -1,7 +1,5 @@
 package io.faro.storage;
 
-import io.faro.storage.file.ReleasableFileAccess;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.faro.core.Durability;
@@ -13,6 +11,7 @@ import io.faro.core.block.BlockIndex;
 import io.faro.core.placement.GroupPlacement;
 import io.faro.core.runtime.SystemPlatform;
 import io.faro.storage.file.FileAccess;
+import io.faro.storage.file.ReleasableFileAccess;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;

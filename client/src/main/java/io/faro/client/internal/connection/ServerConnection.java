@@ -1,6 +1,5 @@
 package io.faro.client.internal.connection;
 
-import java.util.concurrent.CompletableFuture;
 import io.faro.client.internal.connection.RecoveryBudget.Purpose;
 import io.faro.transport.Methods;
 import io.faro.transport.auth.Credential;
@@ -11,6 +10,7 @@ import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcConnection;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,7 +103,9 @@ final class ServerConnection {
     context.runOnCompletion(
         connect(startGeneration + 1, pool.getProbeCalls()),
         (opened, failure) -> {
-          if (opened != null && startGeneration == generation && opened.getServerId() == link.getServerId()) {
+          if (opened != null
+              && startGeneration == generation
+              && opened.getServerId() == link.getServerId()) {
             generation++;
             probeStartNanos = context.clock().getNanos();
             onOpened(opened);
@@ -139,7 +141,8 @@ final class ServerConnection {
   private void openConnection(int startGeneration, ServerCalls calls) {
     boolean charged = context.budget().tryAcquire(Purpose.PROBE, 0);
     long startNanos = context.clock().getNanos();
-    context.runOnCompletion(connect(startGeneration, calls),
+    context.runOnCompletion(
+        connect(startGeneration, calls),
         (opened, failure) -> {
           Duration timeout = ServerLink.RESPONSIVE_PERIOD;
           if (charged && (failure == null || !context.clock().hasElapsed(startNanos, timeout))) {
@@ -161,7 +164,7 @@ final class ServerConnection {
         Methods.PHASE_CHANGED.newListener(
             notice -> context.loop().execute(() -> onNotice(noticeGeneration, notice)));
     return new RpcClient(context.platform(), context.network().getLinkNetwork(), () -> credential)
-            .connect(link.getMember().address(), listener);
+        .connect(link.getMember().address(), listener);
   }
 
   private void onOpened(RpcConnection opened) {
