@@ -1,5 +1,7 @@
 # Dropping a stale cache fails another job's map stage
 
+**Closed in 0.3.0** by [the seal](spark-seal.md). The rest describes 0.2.1.
+
 **Found by** a model that compared the manual with that of 0.2.0, which said that a map stage that uses dropped partitions runs again.
 
 **How it shows.** One job's maps are running over a cache of a random shuffle. A loss changes that shuffle, and another job then uses the cache. The first job fails with "Shuffle N is nondeterministic". No answer is wrong.

@@ -1,5 +1,7 @@
 # A large limit computed its input twice
 
+**Closed in 0.3.0** by [the seal](spark-seal.md). The rest describes 0.2.1.
+
 **Found by** an independent tester (a model). Without any fault, `observe` before `orderBy(...).limit(1000000)` reported 20,000 of 10,000 rows (P118). Accumulators doubled too.
 
 **Cause.** An [earlier fix](bug-spark-adaptive-row-counts.md) had lowered the default of `spark.sql.execution.topKSortFallbackThreshold`, so that a very large limit over few rows did not exhaust the heap.

@@ -1,5 +1,7 @@
 # Every job fails on a changed shuffle that has been embedded
 
+**Closed in 0.3.0** by [the seal](spark-seal.md). The rest describes 0.2.1.
+
 **Found by** a reviewer (a model) of [the rule](bug-spark-embedded-content-rule.md) that causes it. After a loss in a random shuffle that a broadcast has read, even `count` fails, which worked in 0.2.0 (P129).
 
 **Fixed.** Two kinds of job no longer count as embedded:

@@ -1,5 +1,7 @@
 # Concurrent jobs recover from a dead server one at a time
 
+**Closed in 0.3.0** by [concurrent searches](spark-seal.md#concurrent-recoveries). The rest describes 0.2.1.
+
 **Open.** It is a delay; all results were right.
 
 **Found by** an independent tester (a model). With `durability=disk` and one dead server, ten concurrent queries of one driver finished after 16, 26, ... 106 s. One alone takes 16 s.

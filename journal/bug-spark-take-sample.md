@@ -1,5 +1,7 @@
 # `takeSample` returned more rows than requested
 
+**Closed in 0.3.0** by [the seal](spark-seal.md). The rest describes 0.2.1.
+
 **Found by** a developer (a model), while [searching PySpark](bug-spark-sort-of-empty-rdd.md) for methods that embed a result. A shuffle of 5 rows was lost between the two jobs of `takeSample(False, 10)`.
 Its recomputation had 20 rows, and the call returned all of them (P129).
 
