@@ -68,7 +68,12 @@ Eight threads bound the memory of the requests. With threads alone, the ninth se
 `RandomLossIT` runs eight kinds of action in three threads, on maps with two possible contents, while outputs are lost and stage attempts leave late maps.
 With `spark.faro.digest=false`, all four of its cases return wrong ids in the first round. New seeds, with `-Dfaro.rounds=20`, in Faro and in a fallback:
 
-SEEDS
+| Spark | Seeds | Results | Wrong results | Explicit errors | Lost outputs |
+|---|---|---|---|---|---|
+| 3.5.9 | 7001 to 7004 | 2,306 | 0 | 94 | 1,591 |
+| 4.3.0 | 7001 to 7004 | 2,277 | 0 | 123 | 1,566 |
+
+The first run of seed 7001 crashed Spark's scheduler. That was the test's bug: its planned fetch failure named a guessed shuffle id, which a concurrent action had given to another shuffle. It now fixes the id before its threads start.
 
 A write of an aggregation under `LIMIT 50000000`, on PySpark 3.5 with four slots, wrote 4 files in each of six runs, on Faro and on the built-in shuffle.
 
