@@ -40,7 +40,7 @@ waited up to 20 s for them ([time-breakdown.md](time-breakdown.md)). A version t
 | Clients connect to the successor before their connections close | 1 GB; 4 GB | 0.021, 0.021; 0.022 | Two; one |
 | The same on an idle 32-core machine | 34.8 GB | 0.023, 0.022 | Two. A third timed out while it filled the buffer. |
 
-Without a restart, the longest read took 0.007 to 0.045 s. No run with an overlap read a byte from disk afterwards. A warm successor without the overlap was not built.
+With the short warm-up below and a load average over 80, it took 0.044 s, and 0.046 s with TLS. Without a restart, the longest read took 0.007 to 0.045 s. No run with an overlap read a byte from disk afterwards. A warm successor without the overlap was not built.
 
 The 0.21 s was the client: a request in flight at the close failed, and its retry waited 200 ms. The predecessor now announces its successor, and keeps its connections for 0.2 s
 plus 0.2 ms for each, at most 2 s. Clients of 0.2.1 ignore that notice, as in the second row.
@@ -62,7 +62,7 @@ The guess was that compiled request paths would lower the added delay, so the fi
 | 320 rounds | 68, 67, 63 | 0.36, 0.64, 0.34 | 2.29, 0.39, 0.18 |
 
 The noise is as large as the delay in every row, so these runs show no gain in delay, from the overlap or from more rounds. The duration follows the warm-up's CPU time, because all servers
-share the cores. So the shortest was kept. Hosts with idle cores may prefer a longer one; that was not measured. Nor was a JDK 25 AOT cache, because the start no longer delays a read.
+share the cores. So the shortest was kept; with TLS it takes 5 CPU-s from the start of the JVM, and leaves the process at 190 MB. Hosts with idle cores may prefer a longer one; that was not measured. Nor was a JDK 25 AOT cache, because the start no longer delays a read.
 
 ## Checks
 
@@ -70,3 +70,8 @@ share the cores. So the shortest was kept. Hosts with idle cores may prefer a lo
 - `SimulationTest`: a kill of either process, a pause of the predecessor and a power loss at each step, with a check that no process changes a directory that another has locked.
   The simulation models the handover files, so it does not test the supervisor.
 - `OverlapTest`: two stores on one buffer file.
+
+## Replaced tests
+
+`UpgradeIT.pausesAtVersionThatPassesItsCheckAndCannotStart` removed a jar right after the start of the upgrade, so a successor could now find the fault first. It waits for the exit of a held
+server, and so still tests the supervisor's return to the previous version, with the same assertions. `HandoverIT` has the case with a successor.

@@ -181,8 +181,6 @@ final class ServerComponents implements AutoCloseable {
             forwarder,
             cacheHandoff,
             counters);
-    handlers.phase.setStartMapVersion(
-        store.getRecoveryResult().restoredBuffer() ? 0 : clusterMap.getVersion());
     this.rpcServer = new RpcServer(platform, client.network(), keyRing, handlers.service);
   }
 

@@ -185,7 +185,8 @@ public final class Supervisor {
           while (started.isPresent()) {
             started = awaitExit(started.get());
           }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+          // The last is how a host that has no process ids left refuses a thread.
           LOG.error("{}: cannot start the node: {}", state.path(), e.toString());
           scheduleStart(true);
         }
@@ -217,15 +218,19 @@ public final class Supervisor {
     recordRestartExpected();
     process = startProcess(runningVersion, null);
     startCount++;
+    startListener.accept(process);
     return Optional.of(process);
   }
 
   private Optional<Process> startSuccessor(String targetVersion, String handoverId)
       throws IOException {
     String version = targetVersion.isEmpty() ? runningVersion : targetVersion;
-    return launcher.supportsHandover(version)
-        ? Optional.of(startProcess(version, handoverId))
-        : Optional.empty();
+    if (!launcher.supportsHandover(version)) {
+      return Optional.empty();
+    }
+    Process started = startProcess(version, handoverId);
+    startListener.accept(started);
+    return Optional.of(started);
   }
 
   private Process startProcess(String version, @Nullable String handoverId) throws IOException {
@@ -245,7 +250,6 @@ public final class Supervisor {
       builder.environment().put(HandoverFiles.ID_VARIABLE, handoverId);
     }
     Process started = builder.start();
-    startListener.accept(started);
     LOG.info(
         "{}: started version {} as {} {}",
         state.path(),

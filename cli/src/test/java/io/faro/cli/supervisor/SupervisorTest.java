@@ -27,6 +27,7 @@ class SupervisorTest {
   private StateDirectory state;
   private NodeLauncher launcher;
   private Supervisor supervisor;
+  private volatile Runnable startListener = () -> {};
 
   /** A node whose behavior is a system property in its version's JVM options. */
   public static final class FakeNode {
@@ -125,6 +126,22 @@ class SupervisorTest {
   }
 
   @Test
+  void continuesAfterTheHostHasRefusedAThread() throws Exception {
+    createSupervisor(Duration.ZERO, Duration.ofDays(1));
+    startListener =
+        () -> {
+          throw new OutOfMemoryError("unable to create native thread");
+        };
+    supervisor.start();
+    await().until(supervisor::isReady);
+    startListener = () -> {};
+
+    supervisor.findProcess().orElseThrow().destroyForcibly();
+
+    await().until(() -> supervisor.getStartCount() == 2);
+  }
+
+  @Test
   void takesOverTheNodeOfAKilledSupervisor() throws Exception {
     createSupervisor(Duration.ZERO, Duration.ofDays(1));
     ProcessBuilder builder = new ProcessBuilder(launcher.buildCommand(Version.CURRENT, List.of()));
@@ -196,7 +213,7 @@ class SupervisorTest {
             launcher,
             Redirect.DISCARD,
             new Supervisor.Timing(restartDelay, trialPeriod),
-            process -> {});
+            process -> startListener.run());
   }
 
   private void installVersion(String version, String behavior) throws IOException {

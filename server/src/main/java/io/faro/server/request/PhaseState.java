@@ -13,15 +13,10 @@ public final class PhaseState {
 
   private volatile State state =
       new State(ServerPhase.SERVER_PHASE_RECOVERING, WriteRefusal.WRITE_REFUSAL_NONE);
-  private volatile long startMapVersion;
   private volatile boolean isolated;
   private volatile boolean registered;
   private volatile boolean successorListening;
   private volatile List<Integer> silentServerIds = List.of();
-
-  public void setStartMapVersion(long version) {
-    startMapVersion = version;
-  }
 
   public ServerPhase get() {
     return state.phase;
@@ -67,7 +62,6 @@ public final class PhaseState {
     return PhaseNotice.newBuilder()
         .setPhase(current.phase)
         .setWriteRefusal(current.refusal)
-        .setStartMapVersion(startMapVersion)
         .setIsolated(isolated)
         .setSuccessorListening(successorListening)
         .setUnregistered(!registered)
