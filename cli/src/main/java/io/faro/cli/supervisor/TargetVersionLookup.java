@@ -9,8 +9,6 @@ import io.faro.server.ServerOptions;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.auth.Role;
 import io.faro.transport.proto.TargetVersionRequest;
-import io.faro.transport.proto.UpgradeState;
-import io.faro.transport.proto.UpgradeStatus;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
@@ -44,16 +42,8 @@ final class TargetVersionLookup {
   /** Returns whether the coordinators confirm that {@code version} is not the one to keep. */
   static boolean isReturnPermitted(NodeLauncher launcher, String version) {
     return callCoordinators(launcher, Role.MONITOR, (client, configuration) -> client.getUpgrade())
-        .filter(upgrade -> !isFinalVersion(upgrade, version))
+        .filter(upgrade -> !upgrade.getFinalizedVersion().equals(version))
         .isPresent();
-  }
-
-  private static boolean isFinalVersion(UpgradeStatus upgrade, String version) {
-    // A leader of version 0.1.0 records no finalized_version.
-    return upgrade.getFinalizedVersion().equals(version)
-        || ((upgrade.getRollback() || upgrade.getState() == UpgradeState.UPGRADE_STATE_FINALIZED)
-            && upgrade.getStepsList().stream()
-                .anyMatch(step -> step.getTargetVersion().equals(version)));
   }
 
   private static <R> Optional<R> callCoordinators(

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
 /** Lets a supervised node find another version as its supervisor would, and run its check. */
@@ -17,9 +18,6 @@ public final class VersionCheck {
   private static final String SUPERVISOR_VERSION_VARIABLE = "FARO_SUPERVISOR_VERSION";
   private static final String SUPERVISOR_CLASS_PATH_VARIABLE = "FARO_SUPERVISOR_CLASS_PATH";
   private static final String CHECK_CLASS = "io.faro.cli.node.CheckMain";
-
-  /** The version that has no {@link #CHECK_CLASS}, and whose supervisor sets no variable. */
-  private static final String FIRST_VERSION = "0.1.0";
 
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
 
@@ -43,12 +41,9 @@ public final class VersionCheck {
     Map<String, String> environment = System.getenv();
     List<String> command = new ArrayList<>();
     String classPath;
-    if (version.equals(environment.getOrDefault(SUPERVISOR_VERSION_VARIABLE, FIRST_VERSION))) {
+    if (version.equals(environment.get(SUPERVISOR_VERSION_VARIABLE))) {
       // A supervisor starts its own version from its class path, so that version is installed.
-      classPath = environment.get(SUPERVISOR_CLASS_PATH_VARIABLE);
-      if (classPath == null) {
-        return;
-      }
+      classPath = Objects.requireNonNull(environment.get(SUPERVISOR_CLASS_PATH_VARIABLE));
       command.add(JavaCommand.getExecutable());
     } else {
       NodeLauncher launcher =
@@ -81,12 +76,11 @@ public final class VersionCheck {
         .exceptionally(timeout -> process.destroyForcibly());
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     int exitCode = process.onExit().join().exitValue();
-    boolean checkMissing = output.contains("ClassNotFoundException: " + CHECK_CLASS);
-    if (checkMissing && !version.equals(FIRST_VERSION)) {
+    if (output.contains("ClassNotFoundException: " + CHECK_CLASS)) {
       throw new IOException(
           "version %s is incompletely installed: its jars lack %s".formatted(version, CHECK_CLASS));
     }
-    if (exitCode != 0 && !checkMissing) {
+    if (exitCode != 0) {
       throw new IOException(
           "version %s cannot start: %s"
               .formatted(

@@ -122,8 +122,8 @@ public final class ClusterMap {
 
   /**
    * Returns the servers that were removed or replaced after {@code earlierMap}. One that still runs
-   * may have blocks that it has not copied to the members yet. Nodes before 0.2.1 drop the list of
-   * former members, so the two maps are compared too.
+   * may have blocks that it has not copied to the members yet. The list of former members is
+   * bounded, so the two maps are compared too.
    */
   public List<Member> listFormerMembersSince(ClusterMap earlierMap) {
     Stream<Member> listed =

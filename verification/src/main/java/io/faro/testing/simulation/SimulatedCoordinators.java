@@ -76,7 +76,7 @@ final class SimulatedCoordinators {
     return addresses;
   }
 
-  /** Makes each leader continue the log's application ids, as one of version 0.1.0 does. */
+  /** Makes each leader continue the log's application ids, so that clusters share them. */
   void issueSequentialIds() {
     sequentialIds = true;
   }
