@@ -19,6 +19,8 @@ It reuses the field numbers of `disk_format` and `max_disk_format`, which every 
 
 A connection's level is what both builds support, not the cluster's. A rollback ends the connection anyway, and otherwise `finalize` would have to renegotiate each one.
 
+**Checked on real builds.** Clients of 0.1.0 and 0.2.0 fail with the message before and after `finalize`, and those of 0.2.1 work. A server and a coordinator of 0.2.1 refuse finalized data and leave its files unchanged. A direct upgrade from 0.1.0 pauses at its first server and rolls back; one from 0.2.0 does not start.
+
 ## Telling 0.2.0 from 0.2.1
 
 Their handshakes and application registrations are equal, so refusing a client at its registration, the first guess, is impossible.

@@ -19,7 +19,7 @@ The limit is therefore twice the quota. Twice the default quota would be every d
 
 **What it costs.** An application whose driver reports nothing can store up to twice as much as before. While a leader of 0.2.1 leads servers of 0.3.0, it gets no sizes of shuffles, and charges all stored bytes, as it did for servers of 0.2.0.
 
-**Tests.** `RepairQuotaTest` and `TenantIT` are unchanged. `CommittedBytesTest` is new. In `ApplicationsTest`, `surplusCopyDoesNotCountIfItsServerRestartsBeforeReportingIt` and `copyOfAServerThatFailsTogetherWithTheLeaderCounts` were expected failures, and pass with a driver that reports.
+**Tests.** `RepairQuotaTest` and `TenantIT` are unchanged. `CommittedBytesTest` and `countsTheCommitsOfExecutorsTowardsTheQuota` are new. In `ApplicationsTest`, `surplusCopyDoesNotCountIfItsServerRestartsBeforeReportingIt` and `copyOfAServerThatFailsTogetherWithTheLeaderCounts` were expected failures, and pass with a driver that reports.
 
 **Replaced tests.** `ByteOriginsTest` and 25 tests of `ApplicationsTest` gave the leader sequences of pushed, copied and recovered bytes, and checked what it inferred. Those fields and the inference are gone.
 What they protected, that the usage equals the written bytes through faults, deletions and elections, is what `RepairQuotaTest` checks on the real servers and client.

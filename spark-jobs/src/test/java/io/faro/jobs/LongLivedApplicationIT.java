@@ -209,6 +209,29 @@ class LongLivedApplicationIT {
   }
 
   @Test
+  void countsTheCommitsOfExecutorsTowardsTheQuota() {
+    submitApplication(
+            (session, context) -> {
+              // With both copies it exceeds the quota, but not the servers' limit of twice that.
+              JavaPairRDD<Integer, byte[]> records =
+                  createIntegers(context, 20, 1)
+                      .mapToPair(
+                          key -> {
+                            byte[] value = new byte[1 << 20];
+                            new SplittableRandom(key).nextBytes(value);
+                            return new Tuple2<>(key, value);
+                          })
+                      .partitionBy(new HashPartitioner(2));
+              assertThat(records.count()).isEqualTo(20);
+              waitUntilShuffleFallsBack(context, true);
+
+              records.rdd().cleanShuffleDependencies(true);
+              waitUntilShuffleFallsBack(context, false);
+            })
+        .join();
+  }
+
+  @Test
   void movesShuffleThatExceedsTheQuota() {
     submitApplication(
             (session, context) -> {

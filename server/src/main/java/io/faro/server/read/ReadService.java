@@ -42,8 +42,8 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Answers the read requests. Readers use ranges; repair and the readers of 0.1.0 use one index
- * entry for each block. Thread-safe.
+ * Answers the read requests. Readers use ranges; repair uses one index entry for each block.
+ * Thread-safe.
  */
 public final class ReadService {
   private static final int MAX_INDEX_PAGE_BYTES = Limits.MAX_FETCH_BLOCKS * BlockIndex.ENTRY_BYTES;

@@ -159,7 +159,7 @@ final class SimulatedServer {
     crashAction = fault;
   }
 
-  /** Sets whether later processes use shared memory, which those of 0.1.0 do not. */
+  /** Sets whether later processes use shared memory. */
   void setHandoffSupported(boolean supported) {
     handoffSupported = supported;
   }
