@@ -259,7 +259,11 @@ public final class CoordinatorProcess {
   }
 
   private void stopForFailure(Throwable failure) {
-    if (requestStop(NodeLifecycle.EXIT_FAILED, "")) {
+    if (failure instanceof ConfigurationException) {
+      if (requestStop(NodeLifecycle.EXIT_MISCONFIGURED, "")) {
+        LOG.error("{}", failure.getMessage());
+      }
+    } else if (requestStop(NodeLifecycle.EXIT_FAILED, "")) {
       LOG.error("The coordinator failed", failure);
     }
   }
