@@ -68,8 +68,10 @@ share the cores. So the shortest was kept; with TLS it takes 5 CPU-s from the st
 
 - `HandoverIT`, on real processes: SIGKILL of the predecessor, the successor or the supervisor at each of four steps, in upgrades and rollbacks of the only copy.
 - `SimulationTest`: a kill of either process, a pause of the predecessor and a power loss at each step, with a check that no process changes a directory that another has locked.
-  The simulation models the handover files, so it does not test the supervisor.
-- `OverlapTest`: two stores on one buffer file.
+  The simulation models the handover files, so it does not test the supervisor. Five further seeds, with each fault at each of the last 31 steps, gave 620 runs without a violation.
+- `OverlapTest`: two stores on one buffer file. Without the guards against standby loads, each store overwrites the other's cache, and two cases fail.
+- `faro-bench faults --servers 4` with the three kinds that include an upgrade: 12 handovers under 542 jobs, no violation.
+- `.ci/check-compatibility` against 0.2.1 passes. Its supervisors are those of 0.2.1, so it covers only the restart without an overlap.
 
 ## Replaced tests
 

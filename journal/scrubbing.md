@@ -31,7 +31,7 @@ Only the last was built.
 
 ## Checks
 
-`history/unread-corruption` passes on real processes. Without the scrubber's tick, eight of the nine cases of `ScrubTest` fail; the ninth asserts that nothing is read.
+`history/unread-corruption` passes on real processes. The effect on job times and CPU time was not measured. Without the scrubber's tick, eight of the nine cases of `ScrubTest` fail; the ninth asserts that nothing is read.
 
 ## Replaced tests
 
