@@ -23,11 +23,14 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.protocol.RaftPeer;
+import org.awaitility.core.ConditionTimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three Ratis servers in this process, in the states in which Ratis keeps a leader's role. */
 class IsolatedLeaderTest {
@@ -36,6 +39,10 @@ class IsolatedLeaderTest {
   private final Map<String, RaftMember> membersByAddress = new ConcurrentHashMap<>();
   private final List<RaftPeer> voters = new ArrayList<>();
   private volatile String isolatedAddress = "";
+
+  /** This peer gets only the appends with which it catches up before it counts as a voter. */
+  private volatile String joiningAddress = "";
+
   private RaftMember leader;
 
   @BeforeEach
@@ -59,7 +66,8 @@ class IsolatedLeaderTest {
           leader = findLeader().orElse(null);
           return leader != null
               && leader.setVoters(voters).handle((reply, failure) -> failure == null).get()
-              && leader.hasLeaderLease();
+              && leader.hasLeaderLease()
+              && membersByAddress.values().stream().allMatch(RaftMember::isVoter);
         });
   }
 
@@ -117,6 +125,28 @@ class IsolatedLeaderTest {
     waitUntil(() -> formerLeader.getInfo().getLastAppliedIndex() >= expectedIndex);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a known issue; see journal/bug-joining-voter.md",
+      withExceptions = ConditionTimeoutException.class)
+  void electsALeaderWithTheVoteOfAPeerThatHasJustJoined(@TempDir Path directory)
+      throws IOException {
+    joiningAddress = "fourth:1";
+    try (DataDirectory data = DataDirectory.open(directory.resolve("fourth"))) {
+      String groupId = leader.getIdentity().getGroupId();
+      startMember(data, GroupBootstrap.newIdentity(platform, groupId, joiningAddress).build());
+    }
+    waitUntil(
+        () -> {
+          leader = findLeader().orElse(leader);
+          return leader.setVoters(voters).handle((reply, failure) -> failure == null).get();
+        });
+    isolateLeader();
+    joiningAddress = "";
+
+    await().atMost(Duration.ofSeconds(8)).until(() -> findLeader().isPresent());
+  }
+
   private void startMember(DataDirectory data, PeerIdentity identity) throws IOException {
     RaftMember member =
         new RaftMember(
@@ -135,7 +165,11 @@ class IsolatedLeaderTest {
       String source, String target, Method<RaftMessage, RaftMessage> method, RaftMessage request) {
     try {
       if (!membersByAddress.containsKey(target)
-          || List.of(source, target).contains(isolatedAddress)) {
+          || List.of(source, target).contains(isolatedAddress)
+          || (target.equals(joiningAddress)
+              && method.equals(PeerMethods.APPEND_ENTRIES)
+              && !AppendEntriesRequestProto.parseFrom(request.getBody().toByteArray())
+                  .getInitializing())) {
         throw new IOException(target + " is unreachable");
       }
       return membersByAddress.get(target).receive(method, request);
