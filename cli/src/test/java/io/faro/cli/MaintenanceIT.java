@@ -216,6 +216,26 @@ class MaintenanceIT {
   }
 
   @Test
+  void waitingForADecommissionFailsIfTheServerIsErased() throws Exception {
+    try (TestApplication application = new TestApplication(cluster.getClientProperties(), "job")) {
+      application.writeShuffle();
+      server.hold();
+      server.findProcess().ifPresent(Processes::terminate);
+      await().until(() -> server.findProcess().isEmpty());
+      CompletableFuture<CommandResult> waiting =
+          startAdmin(cluster, "server decommission server-1 --wait --timeout 1m");
+      await().until(() -> getStatus() == MemberStatus.MEMBER_STATUS_DECOMMISSIONING);
+
+      Path disk = server.getDataDirectories().get(0);
+      Files.move(disk, directory.resolve("erased"));
+      Files.createDirectories(disk);
+      server.release();
+
+      waiting.join().assertFailure(1, "'server-1' has other data directories");
+    }
+  }
+
+  @Test
   void releaseAwaitsTheRestartOfADeadOrDecommissioningServer() throws Exception {
     server.hold();
     server.findProcess().ifPresent(Processes::kill);

@@ -106,6 +106,13 @@ final class Connection implements AutoCloseable {
                     CommandFailure.EXIT_FAILED, "server '" + server.getName() + "' was removed"));
   }
 
+  /** Returns whether other data directories have taken over the name of {@code earlier}. */
+  static boolean isReplaced(ServerStatus earlier, ServerStatus current) {
+    // Coordinators of 0.2.1 give empty directories the same id.
+    return current.getServerId() != earlier.getServerId()
+        || current.getReplacementMapVersion() != earlier.getReplacementMapVersion();
+  }
+
   @Override
   public void close() {
     if (client != null) {

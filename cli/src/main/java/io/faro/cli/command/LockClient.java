@@ -151,11 +151,7 @@ final class LockClient {
             EXIT_FAILED,
             "server '%s' has lost %s in its restart".formatted(server.getName(), lostPaths));
       }
-      // Coordinators of 0.2.1 give empty directories the same id.
-      boolean erased =
-          server.getServerId() != earlier.getServerId()
-              || server.getReplacementMapVersion() != earlier.getReplacementMapVersion();
-      if (erased && mayHaveDiskDurability()) {
+      if (Connection.isReplaced(earlier, server) && mayHaveDiskDurability()) {
         throw new CommandFailure(
             EXIT_FAILED,
             "server '%s' has lost its data in its restart, and a running application may have had its only copy there"

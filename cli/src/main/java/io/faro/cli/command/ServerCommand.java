@@ -67,7 +67,7 @@ final class ServerCommand {
         wait && !cancel
             ? Polling.pollUntil(
                 () -> Connection.getCurrentStatus(started, connection.getClient().getStatus()),
-                ServerCommand::hasFinishedDecommission,
+                status -> hasFinishedDecommission(started, status),
                 status -> Display.formatBytes(status.getUnderReplicatedBytes()) + " left to copy",
                 timeout,
                 output)
@@ -75,7 +75,13 @@ final class ServerCommand {
     output.printResult(result, StatusText.formatServers(List.of(result)));
   }
 
-  private static boolean hasFinishedDecommission(ServerStatus server) {
+  private static boolean hasFinishedDecommission(ServerStatus started, ServerStatus server) {
+    if (Connection.isReplaced(started, server)) {
+      throw new CommandFailure(
+          CommandFailure.EXIT_FAILED,
+          "server '%s' has other data directories than at the start of this command, so blocks of the previous ones may not have been copied; start it with those, or repeat the command to give them up"
+              .formatted(server.getName()));
+    }
     if (server.getStatus() == MemberStatus.MEMBER_STATUS_ACTIVE
         || server.getStatus() == MemberStatus.MEMBER_STATUS_MAINTENANCE) {
       throw new CommandFailure(
