@@ -11,7 +11,7 @@ It reuses the field numbers of `disk_format` and `max_disk_format`, which every 
 | Case | Behaviour |
 |---|---|
 | Rollback before `finalize` | Nothing of level 2 has been written. |
-| A server that was dead at `finalize` returns with 0.2.1 | Its registration and heartbeats are refused, so it stays dead and still serves reads. The error says how to select the new version. A supervisor asks the coordinators only after a failed start or a boot during an upgrade, and then gets the finalized version; a plain restart keeps 0.2.1. |
+| A server that was dead at `finalize` returns with 0.2.1 | Its registration and heartbeats are refused, so it stays dead and still serves reads. A supervisor of 0.3.0 [asks for the finalized version](bug-ids-and-finalization.md) when it starts. |
 | A server of 0.2.1 starts on finalized data | The level is the format version of the `identity` file, which every release checks before it writes. |
 | A coordinator of 0.2.1 starts on finalized data | It checks no version. So the identity is enclosed in one whose address and group id are a text that its errors quote. A wrong checksum would also stop it, but that error says to erase the directory. |
 | A coordinator of 0.2.1 with other data joins | Its Raft requests are refused, and it gets none. The status shows it as unreachable, with the reason. |

@@ -37,6 +37,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 /** Changes the version of a cluster under load. The client keeps the old version throughout. */
 class UpgradeIT {
@@ -224,8 +226,9 @@ class UpgradeIT {
     }
   }
 
-  @Test
-  void hostThatBootsAfterARollbackLeavesTheRejectedVersion() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hostThatBootsAfterARollbackLeavesTheRejectedVersion(boolean trialPassed) throws Exception {
     try (LocalCluster cluster = startCluster(1)) {
       Path versionsDirectory = cluster.getDirectory().getVersionsDirectory();
       Builds.install(versionsDirectory, NEW);
@@ -241,6 +244,10 @@ class UpgradeIT {
       await().until(() -> server.findProcess().isEmpty());
       runAdmin(cluster, "upgrade rollback --wait").assertSuccess();
       StateDirectory state = new StateDirectory(server.getConfigurationFile().getParent());
+      if (trialPassed) {
+        state.write(StateDirectory.VersionFile.STABLE_VERSION, NEW);
+        state.delete(StateDirectory.VersionFile.TRIAL_VERSION);
+      }
 
       Supervisor supervisor =
           new Supervisor(

@@ -1,7 +1,6 @@
 package io.faro.cli.supervisor;
 
 import static io.faro.cli.supervisor.StateDirectory.VersionFile.READY_VERSION;
-import static io.faro.cli.supervisor.StateDirectory.VersionFile.TARGET_VERSION;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.faro.core.NodeLifecycle;
@@ -173,8 +172,7 @@ public final class Supervisor {
         try {
           if (getStartCount() == 0
               && launcher.kind() == NodeKind.SERVER
-              && (state.exists(TARGET_VERSION) || versionSelector.isOnTrial())) {
-            // The host went down in an upgrade, which may have been rolled back since.
+              && versionSelector.mayBeOutdated()) {
             adoptTargetVersion();
           }
           Optional<Process> started = startWhenDue();

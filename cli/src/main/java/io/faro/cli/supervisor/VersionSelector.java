@@ -78,6 +78,16 @@ final class VersionSelector {
     }
   }
 
+  /**
+   * Returns whether the host may have missed a rollback or a finalization: it went down in an
+   * upgrade, or its supervisor has another version than its node.
+   */
+  boolean mayBeOutdated() throws IOException {
+    return state.exists(TARGET_VERSION)
+        || isOnTrial()
+        || !state.read(STABLE_VERSION).orElse(initialVersion).equals(initialVersion);
+  }
+
   boolean isOnTrial() {
     return state.exists(TRIAL_VERSION);
   }

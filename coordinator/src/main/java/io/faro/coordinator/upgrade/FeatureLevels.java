@@ -46,7 +46,7 @@ public final class FeatureLevels {
     }
     if (!supportsClusterLevel(registration)) {
       throw Checks.newPreconditionFailure(
-          "server '%s' runs version %s, and the cluster's feature level %d requires %s or later; start that version on the same data directories, under a supervisor by writing it to target-version in the state directory"
+          "server '%s' runs version %s, and the cluster's feature level %d requires %s or later; start that version or its supervisor on the same data directories"
               .formatted(
                   Checks.sanitize(registration.getName()),
                   Checks.sanitize(registration.getVersion()),
