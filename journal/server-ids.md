@@ -36,7 +36,8 @@ It also takes an array of only 255 for a cluster without servers, and Spark woul
 
 Two cases take the name from its holder:
 
-- **The direct predecessor at the same address.** A wrong `data-dirs` that is rolled out and reverted would otherwise end every server for good.
+- **A predecessor at the same address.** A wrong `data-dirs` that is rolled out and reverted would otherwise end every server for good. The first version allowed only the direct one,
+  which [failed after two starts](bug-ids-and-finalization.md) with empty directories.
 - **An id that the log has lost,** if its saved map is not older than the holder's join. It waits while the holder is in a restart, because the holder's own blocks would look lost.
   If the backup shows the holder in a planned stop, that takes `restart-timeout`.
 

@@ -72,12 +72,13 @@ class GoldenFilesTest extends StoreFixture {
   @ValueSource(strings = {"identity", "checkpoint"})
   void refusesANewerFormatAndLeavesItUnchanged(String name) throws IOException {
     Path file = firstDisk.resolve(name);
-    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).put(8, (byte) 99);
+    int nextFormat = FeatureLevel.LATEST.getNumber() + 1;
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(file)).put(8, (byte) nextFormat);
     CRC32C crc = new CRC32C();
     crc.update(content.slice(8, content.limit() - 8));
     Files.write(file, content.putInt(4, (int) crc.getValue()).array());
 
-    assertThatThrownBy(this::open).hasMessageContainingAll("disk format 99", firstDisk.toString());
+    assertThatThrownBy(this::open).hasMessageContainingAll("disk format " + nextFormat, firstDisk.toString());
     assertThat(file).hasBinaryContent(content.array());
   }
 

@@ -153,13 +153,14 @@ final class Leader {
 
   RegisterServerResponse registerServer(RegisterServerRequest request) {
     boolean ofThisCluster = request.getClusterId().equals(state.getCluster().getClusterId());
-    featureLevels.checkServer(request, ofThisCluster ? request.getFeatureLevel() : 0);
-    return registrar.registerServer(request);
+    featureLevels.adoptStoredLevel(request, ofThisCluster ? request.getFeatureLevel() : 0);
+    return registrar.registerServer(request, () -> featureLevels.checkServer(request));
   }
 
   HeartbeatResponse handleHeartbeat(HeartbeatRequest request, ServerChannel channel) {
-    featureLevels.checkServer(
-        membership.getRegisteredServer(request).getRegistration(), request.getFeatureLevel());
+    RegisterServerRequest registration = membership.getRegisteredServer(request).getRegistration();
+    featureLevels.adoptStoredLevel(registration, request.getFeatureLevel());
+    featureLevels.checkServer(registration);
     ServerRecord server = membership.getRegisteredServer(request);
     ServerActivity activity = membership.getActivity(server);
     if (!activity.hasHeartbeat() || affectsMaintenance(activity.getHeartbeat(), request)) {

@@ -11,6 +11,8 @@ import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.rpc.RpcException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerRegistrar {
   private static final int MAX_SERVERS = 10_000;
+
+  /** Directories can return after this many starts with empty ones, as with wrong data-dirs. */
+  private static final int MAX_PREDECESSORS = 64;
 
   private final StateWriter writer;
   private final ClusterState state;
@@ -44,16 +49,24 @@ public final class ServerRegistrar {
     this.replacementListener = replacementListener;
   }
 
-  public RegisterServerResponse registerServer(RegisterServerRequest request) {
+  /**
+   * Registers the process of {@code request}, unless {@code versionCheck} throws. That check comes
+   * last, because a removed server of any version must learn of its removal in order to exit.
+   */
+  public RegisterServerResponse registerServer(
+      RegisterServerRequest request, Runnable versionCheck) {
     Checks.checkIdentifier("the server name", request.getName());
     Limits.checkRange("server_id", request.getServerId(), 0, ServerIds.MAX_ID);
     String address = Address.parse(request.getAddress()).toString();
     ServerRecord server = membership.findServerByName(request.getName());
     checkDirectories(request, server);
+    if (server != null && !isRegistered(server, request)) {
+      checkSuccession(server, request);
+    }
+    versionCheck.run();
     if (server == null) {
       server = addServer(request, address);
-    } else if (request.getIncarnation() != server.getRegistration().getIncarnation()) {
-      checkSuccession(server, request);
+    } else if (!isRegistered(server, request)) {
       server =
           request.getServerId() == Membership.getId(server)
               ? startIncarnation(server, request, address)
@@ -63,8 +76,12 @@ public final class ServerRegistrar {
     return RegisterServerResponse.newBuilder()
         .setClusterId(state.getCluster().getClusterId())
         .setServerId(Membership.getId(server))
-        .setReplacesDirectories(request.getServerId() == 0 && server.getPredecessorId() != 0)
+        .setReplacesDirectories(request.getServerId() == 0 && server.getPredecessorIdsCount() > 0)
         .build();
+  }
+
+  private static boolean isRegistered(ServerRecord server, RegisterServerRequest request) {
+    return request.getIncarnation() == server.getRegistration().getIncarnation();
   }
 
   private void checkDirectories(RegisterServerRequest request, @Nullable ServerRecord holder) {
@@ -77,7 +94,7 @@ public final class ServerRegistrar {
       }
       return;
     }
-    if (state.isRemoved(serverId) && (holder == null || holder.getPredecessorId() != serverId)) {
+    if (state.isRemoved(serverId) && (holder == null || !isPredecessor(holder, serverId))) {
       throw Checks.newRemovalFailure(
           "server id %d was removed or replaced; erase its data directories to add it as a new one"
               .formatted(serverId));
@@ -155,9 +172,21 @@ public final class ServerRegistrar {
       return precedesSharedId;
     }
     return request.getServerId() != 0
-        && (request.getServerId() == holder.getPredecessorId()
+        && (isPredecessor(holder, request.getServerId())
             || request.getConfirmedMapVersion() < holder.getJoinMapVersion()
             || precedesSharedId);
+  }
+
+  private static boolean isPredecessor(ServerRecord holder, int serverId) {
+    return holder.getPredecessorIdsList().contains(serverId);
+  }
+
+  /** Returns the predecessors of the server {@code successorId}, which replaces {@code holder}. */
+  private static List<Integer> listPredecessorIds(ServerRecord holder, int successorId) {
+    List<Integer> serverIds = new ArrayList<>(holder.getPredecessorIdsList());
+    serverIds.remove(Integer.valueOf(successorId));
+    serverIds.add(Membership.getId(holder));
+    return serverIds.subList(Math.max(0, serverIds.size() - MAX_PREDECESSORS), serverIds.size());
   }
 
   /** Only a later process can have raised the repair epoch beyond the map of an earlier one. */
@@ -218,7 +247,7 @@ public final class ServerRegistrar {
     int holderId = Membership.getId(holder);
     ServerRecord.Builder server =
         newMember(request, address)
-            .setPredecessorId(holderId)
+            .addAllPredecessorIds(listPredecessorIds(holder, request.getServerId()))
             .setPreviousIncarnation(holder.getRegistration().getIncarnation())
             .setDecommissionMapVersion(holder.getDecommissionMapVersion())
             .setLastLock(holder.getLastLock().toBuilder().setReplaced(true))

@@ -34,16 +34,18 @@ public final class FeatureLevels {
   }
 
   /**
-   * Throws unless the process of {@code registration} supports the cluster's level.
-   *
-   * @param storedLevel the level of its data directories. If it exceeds the cluster's, the log has
-   *     lost a finalization, which this call repeats.
+   * Repeats a finalization that the log has lost, if the {@code storedLevel} of the data directories
+   * of {@code registration} exceeds the cluster's.
    */
-  public void checkServer(RegisterServerRequest registration, int storedLevel) {
+  public void adoptStoredLevel(RegisterServerRequest registration, int storedLevel) {
     FeatureLevel level = FeatureLevel.fromNumber(storedLevel);
     if (!state.getFeatureLevel().isAtLeast(level)) {
       restoreFinalization(level, registration);
     }
+  }
+
+  /** Throws unless the process of {@code registration} supports the cluster's level. */
+  public void checkServer(RegisterServerRequest registration) {
     if (!supportsClusterLevel(registration)) {
       throw Checks.newPreconditionFailure(
           "server '%s' runs version %s, and the cluster's feature level %d requires %s or later; start that version or its supervisor on the same data directories"

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.faro.coordinator.proto.StateSnapshot;
 import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.core.FeatureLevel;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.proto.MemberStatus;
+import io.faro.transport.proto.RemoveServerRequest;
 import io.faro.transport.proto.StartUpgradeRequest;
 import io.faro.transport.proto.TargetVersionRequest;
 import io.faro.transport.proto.UpgradeState;
@@ -68,6 +70,31 @@ class FeatureLevelTest {
     cluster.runSeconds(3);
     assertThat(cluster.getStatus(server).getStatus()).isEqualTo(MemberStatus.MEMBER_STATUS_ACTIVE);
     assertLevel(FeatureLevel.LATEST);
+  }
+
+  /** Any other refusal keeps it running, and readers wait for a former member that runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void formerMemberWithAnExcludedVersionIsToldOfItsRemoval(boolean replaced) {
+    server.crash();
+    cluster.runSeconds(20);
+    upgradeCluster();
+    runCommand(UpgradeCommands::finalizeUpgrade);
+    if (replaced) {
+      FakeServer successor = new FakeServer(cluster, server.name);
+      successor.address = "successor:1";
+      successor.version = "2";
+      successor.start();
+    } else {
+      RemoveServerRequest removal = RemoveServerRequest.newBuilder().setServer(server.name).build();
+      cluster.call(leader -> leader.serverAdministration.removeServer(removal));
+    }
+    cluster.runSeconds(3);
+
+    server.start();
+    cluster.runSeconds(3);
+
+    assertThat(server.refusal.getCode()).isEqualTo(ErrorCode.ERROR_CODE_SERVER_REMOVED);
   }
 
   @ParameterizedTest

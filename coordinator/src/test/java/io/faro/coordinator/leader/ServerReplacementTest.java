@@ -142,6 +142,21 @@ class ServerReplacementTest {
   }
 
   @Test
+  void directoriesReturnAtTheSameAddressAfterSeveralStartsWithEmptyOnes() {
+    original.crash();
+    FakeServer first = startSuccessor(original.address);
+    first.crash();
+    startSuccessor(original.address).crash();
+    cluster.runSeconds(5);
+    assertReturnIsRefused(original, "new:1", true);
+
+    assertReturnIsAccepted(original);
+    original.crash();
+    cluster.runSeconds(5);
+    assertReturnIsAccepted(first);
+  }
+
+  @Test
   void removedDirectoriesDoNotReturnAtTheSameAddress() {
     original.crash();
     RemoveServerRequest removal =
@@ -149,7 +164,9 @@ class ServerReplacementTest {
     cluster.call(leader -> leader.serverAdministration.removeServer(removal));
     startSuccessor(original.address).crash();
 
-    assertReturnIsRefused(original, original.address, true);
+    original.start();
+    cluster.runSeconds(3);
+    assertThat(original.refusal.getCode()).isEqualTo(ERROR_CODE_SERVER_REMOVED);
   }
 
   @ParameterizedTest
@@ -210,6 +227,29 @@ class ServerReplacementTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void hostWhoseIdVersion021GaveToItsSuccessorIsRefused(boolean hasSavedMap) {
+    recordReplacementByVersion021();
+
+    assertReturnIsRefused(original, "new:1", hasSavedMap);
+  }
+
+  /** Only its planned stop tells it from the replaced host, which has the same id. */
+  @Test
+  void successorOfVersion021MovesWithoutASavedMapAfterAPlannedStop() {
+    recordReplacementByVersion021();
+    RegisterServerRequest request =
+        original
+            .newRegistration()
+            .setIncarnation(-1)
+            .setRecoveredIncarnation(original.incarnation)
+            .clearConfirmedMapVersion()
+            .build();
+
+    cluster.call(leader -> leader.registerServer(request));
+
+    assertThat(cluster.getStatus(original).getIncarnation()).isEqualTo(-1);
+  }
+
+  private void recordReplacementByVersion021() {
     original.crash();
     StateSnapshot.Builder state = cluster.log.getCommittedState().toBuilder();
     long replacementVersion = original.clusterMap.getVersion() + 1;
@@ -222,8 +262,6 @@ class ServerReplacementTest {
     cluster.log.restore(state.build());
     cluster.failOver();
     cluster.runSeconds(15);
-
-    assertReturnIsRefused(original, "new:1", hasSavedMap);
   }
 
   @Test
@@ -343,7 +381,10 @@ class ServerReplacementTest {
             .setIncarnation(-1)
             .setConfirmedMapVersion(hasSavedMap ? host.clusterMap.getVersion() : 0)
             .build();
-    cluster.assertRefused(leader -> leader.registerServer(request), ERROR_CODE_SERVER_REMOVED, "");
+    ServerStatus holder = cluster.getStatus(host);
+    cluster.assertRefused(
+        leader -> leader.registerServer(request), ERROR_CODE_SERVER_REMOVED, holder.getAddress());
+    assertThat(cluster.getStatus(host).getIncarnation()).isEqualTo(holder.getIncarnation());
   }
 
   private ClusterRecord readCluster() {
