@@ -78,7 +78,8 @@ class GoldenFilesTest extends StoreFixture {
     crc.update(content.slice(8, content.limit() - 8));
     Files.write(file, content.putInt(4, (int) crc.getValue()).array());
 
-    assertThatThrownBy(this::open).hasMessageContainingAll("disk format " + nextFormat, firstDisk.toString());
+    assertThatThrownBy(this::open)
+        .hasMessageContainingAll("disk format " + nextFormat, firstDisk.toString());
     assertThat(file).hasBinaryContent(content.array());
   }
 

@@ -34,8 +34,8 @@ public final class FeatureLevels {
   }
 
   /**
-   * Repeats a finalization that the log has lost, if the {@code storedLevel} of the data directories
-   * of {@code registration} exceeds the cluster's.
+   * Repeats a finalization that the log has lost, if the {@code storedLevel} of the data
+   * directories of {@code registration} exceeds the cluster's.
    */
   public void adoptStoredLevel(RegisterServerRequest registration, int storedLevel) {
     FeatureLevel level = FeatureLevel.fromNumber(storedLevel);
