@@ -201,6 +201,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     if (request.hasInventory()) {
       state.handlers.applications.applyOrders(response);
     }
+    state.cacheHandoff.setMaxBytes(
+        response.hasOutageReadBytes() ? response.getOutageReadBytes() : Long.MAX_VALUE);
     state.store.setFlushingAhead(response.getFlushAhead());
     SuccessorOrder successorOrder = response.getSuccessorOrder();
     state.successor.setOrder(

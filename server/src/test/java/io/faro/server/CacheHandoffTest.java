@@ -47,6 +47,20 @@ class CacheHandoffTest extends ClusterFixture {
   }
 
   @Test
+  void theSecondCandidateLoadsNothingIfNoReadIsExpectedDuringTheOutage() {
+    pushBlocks(cluster.connect(1));
+    pushBlocks(second);
+
+    coordinator.setOrders(
+        1, HeartbeatResponse.newBuilder().setRestartsNext(true).setOutageReadBytes(0));
+    coordinator.setStatus(3, Member.Status.ACTIVE);
+    waitUntil(() -> coordinator.knowsCurrentMap(1));
+    overwriteSpareMemory();
+
+    assertThat(readsFromMemory()).isFalse();
+  }
+
+  @Test
   void theSecondCandidateCachesWhatIsWrittenWhileTheFirstIsInMaintenance() {
     coordinator.setStatus(1, Member.Status.MAINTENANCE);
     waitUntil(() -> coordinator.knowsCurrentMap(2));

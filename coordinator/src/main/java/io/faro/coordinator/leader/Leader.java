@@ -175,6 +175,7 @@ final class Leader {
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
     upgradeController.findSuccessorOrder(server).ifPresent(response::setSuccessorOrder);
+    upgradeController.findOutageReadBytes(server).ifPresent(response::setOutageReadBytes);
     return response
         .setMemberList(
             membership.mapEncoder.encodeUpdate(

@@ -41,6 +41,8 @@ final class DiskPacer {
   private Map<Long, ServerLoad> previousLoads = Map.of();
   private long sampleMillis;
   private long usualSampleCount;
+  private long sampleCount;
+  private double fetchBytesPerSecond;
   private long maintenanceEndMillis = -MAX_DELAY_MILLIS;
 
   boolean isSampleDue(long nowMillis) {
@@ -52,14 +54,21 @@ final class DiskPacer {
     double readBytes = 0;
     double writtenBytes = 0;
     double capacityBytes = 0;
+    double fetchedBytes = 0;
     for (Map.Entry<Long, ServerLoad> entry : loads.entrySet()) {
       ServerLoad load = entry.getValue();
       ServerLoad previous = previousLoads.get(entry.getKey());
       if (previous != null) {
         readBytes += (double) (load.getDiskReadBytes() - previous.getDiskReadBytes());
+        fetchedBytes += (double) (load.getFetchedBytes() - previous.getFetchedBytes());
         writtenBytes += (double) (load.getFlushedBytes() - previous.getFlushedBytes());
         capacityBytes += load.getDiskBytesPerSecond() / 1e3 * (double) (nowMillis - sampleMillis);
       }
+    }
+    if (!previousLoads.isEmpty() && !loads.isEmpty()) {
+      double rate = fetchedBytes * 1e3 / (double) (nowMillis - sampleMillis) / loads.size();
+      fetchBytesPerSecond +=
+          Math.max(USUAL_WEIGHT, 1.0 / (double) ++sampleCount) * (rate - fetchBytesPerSecond);
     }
     previousLoads = loads;
     sampleMillis = nowMillis;
@@ -73,6 +82,11 @@ final class DiskPacer {
       usual.addSample(
           readShare, totalShare, Math.max(USUAL_WEIGHT, 1.0 / (double) ++usualSampleCount));
     }
+  }
+
+  /** Returns the mean of the servers over about a minute, from memory and disk. */
+  double getFetchBytesPerSecond() {
+    return fetchBytesPerSecond;
   }
 
   /** Call it while a lock exists. */

@@ -59,6 +59,10 @@ final class LockAdmission {
     }
   }
 
+  double getFetchBytesPerSecond() {
+    return pacer.getFetchBytesPerSecond();
+  }
+
   /** Returns why {@code servers}, all of one domain, must wait; empty if they are admitted. */
   Optional<String> findBlockingReason(List<ServerRecord> servers) {
     return findConflictingLock(servers, servers.get(0).getMember().getDomain())

@@ -69,6 +69,11 @@ public final class MaintenanceLocks {
     return admission.findBlockingReason(servers);
   }
 
+  /** Returns the bytes that an average server sends to readers in {@code millis}. */
+  public long estimateFetchedBytes(long millis) {
+    return (long) (admission.getFetchBytesPerSecond() * millis / 1e3);
+  }
+
   /** Takes {@code lock} on {@code servers}, or returns what admission waits for. */
   public Optional<String> tryAcquire(LockRecord.Builder lock, List<ServerRecord> servers) {
     return acquisition.tryAcquire(lock, servers);

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -44,6 +45,9 @@ public final class UpgradeController {
    * finish before the next wave starts.
    */
   static final int WAVE_SPACING_FACTOR = 2;
+
+  /** A server lists its groups up to a wave early, and its reads are less even than the mean. */
+  private static final int OUTAGE_MARGIN_FACTOR = 3;
 
   /** A server that is removed and joins again has its name, but another id. */
   private record ProcessKey(int serverId, String name) {
@@ -66,6 +70,7 @@ public final class UpgradeController {
   private final UpgradeForecast forecast;
   private UpcomingServers upcomingServers = UpcomingServers.NONE;
   private String waitingReason = "";
+  private long lastWaveMillis;
   private long lastWaveEndMillis;
   private long lastProgressMillis;
 
@@ -114,6 +119,7 @@ public final class UpgradeController {
       editor.pauseForFailure("no restart was admitted for an hour: " + editor.getWaitingReason());
     }
     updateUpcomingServers(editor);
+    lastWaveMillis = editor.getLastWaveMillis();
     waitingReason = editor.getWaitingReason();
     editor.writeIfChanged(writer);
   }
@@ -124,6 +130,18 @@ public final class UpgradeController {
 
   public Optional<SuccessorOrder> findSuccessorOrder(ServerRecord server) {
     return successors.findOrder(server);
+  }
+
+  /** Returns {@code HeartbeatResponse.outage_read_bytes}, which the last wave predicts. */
+  public OptionalLong findOutageReadBytes(ServerRecord server) {
+    LockRecord lock = state.findLockOfServer(Membership.getId(server));
+    boolean inWave =
+        lock == null
+            ? upcomingServers.nextWaveIds().contains(Membership.getId(server))
+            : !lock.getExternal();
+    return inWave && lastWaveMillis > 0
+        ? OptionalLong.of(locks.estimateFetchedBytes(OUTAGE_MARGIN_FACTOR * lastWaveMillis))
+        : OptionalLong.empty();
   }
 
   public UpgradeStatus describeUpgrade() {

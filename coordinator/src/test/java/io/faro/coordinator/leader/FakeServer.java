@@ -67,6 +67,7 @@ final class FakeServer {
   String probeFailure = "";
   long dirtyBytes;
   long retainedBytes;
+  long fetchedBytes;
   long underReplicatedBytes;
   long recentWriteBytes;
   long lossCount;
@@ -209,6 +210,7 @@ final class FakeServer {
                 ServerLoad.newBuilder()
                     .setBufferCapacityBytes(100)
                     .setDirtyBytes(dirtyBytes)
+                    .setFetchedBytes(fetchedBytes)
                     .setWriteRefusal(writeRefusal)
                     .setRetainedBytes(retainedBytes)
                     .addDisks(disk));

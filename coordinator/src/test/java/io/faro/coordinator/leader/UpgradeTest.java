@@ -132,6 +132,23 @@ class UpgradeTest {
   }
 
   @Test
+  void cacheHandoffCoversTheReadsOfThreeWaveDurationsOnceOneIsKnown() {
+    cluster.servers.forEach(server -> server.restartDelay = Duration.ofSeconds(10));
+    cluster.time.scheduleRepeating(
+        Duration.ofSeconds(1),
+        () -> cluster.servers.forEach(server -> server.fetchedBytes += 1_000));
+    cluster.runSeconds(60);
+    cluster.runUpgradeCommand(commands -> commands.startUpgrade(newRequest("").build()));
+    cluster.runSeconds(5);
+    assertThat(cluster.servers).noneMatch(server -> server.lastResponse.hasOutageReadBytes());
+
+    cluster.runSeconds(10);
+    assertThat(cluster.servers.get(2).lastResponse.getOutageReadBytes())
+        .isBetween(27_000L, 33_000L);
+    assertThat(cluster.servers.get(3).lastResponse.hasOutageReadBytes()).isFalse();
+  }
+
+  @Test
   void canaryPausesAndResumes() {
     UpgradeStatus canary = runUpgrade(newRequest("2").setMaxWaves(2));
     cluster.runSeconds(30);

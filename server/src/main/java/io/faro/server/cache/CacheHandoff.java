@@ -51,6 +51,7 @@ public final class CacheHandoff {
   private boolean draining;
   private boolean overlapExpected;
   private int tickCount;
+  private long maxBytes = Long.MAX_VALUE;
 
   public CacheHandoff(BlockStore store, ConnectionPool connections) {
     this.store = store;
@@ -65,6 +66,11 @@ public final class CacheHandoff {
   /** Thread-safe. */
   public CacheOwnership getOwnership() {
     return ownership;
+  }
+
+  /** Limits the next requests to the bytes that will probably be read during the outage. */
+  public void setMaxBytes(long value) {
+    maxBytes = value;
   }
 
   public void setInNextWave(boolean value) {
@@ -130,7 +136,7 @@ public final class CacheHandoff {
       sendGroups(List.of());
       return;
     }
-    sendGroups(store.listCachedGroups(draining ? Long.MAX_VALUE : earlyBytes));
+    sendGroups(store.listCachedGroups(draining ? maxBytes : Math.min(maxBytes, earlyBytes)));
   }
 
   private void sendGroups(List<GroupKey> groups) {
