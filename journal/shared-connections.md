@@ -24,6 +24,14 @@ the sockets only after `finalize`, for the applications that start then. The det
 
 Lease renewals share the connection to the leader in the same way.
 
+**Whose credential a probe uses.** At first every handshake, ping and map request used the pool's first application, and only a refused key during a probe replaced it. An independent test found two faults:
+
+- If that application had used up its share of a server's heap, from any process, the server refused each ping and handshake. The link stayed down for all applications.
+- If its key was removed while no link needed a probe, every map request failed. Another application's read could then not prove a loss.
+
+Each link now moves to the next application after a failed probe or map request. One order for the whole pool was rejected on paper: a dead server's probes would keep returning it to the refused application.
+A server answers a handshake that gets no memory with an error, so that the next application connects at once.
+
 ## A client that is short of CPU
 
 All ages that judge a server are read from a clock that stops while a timer of the client's loop is overdue. Half a second then means at least nine turns of the loop, so a response that has arrived is seen first.

@@ -51,6 +51,9 @@ abstract class ClientTestBase {
   ClusterMap clusterMap = ClusterMap.EMPTY;
   ShuffleHandle handle;
 
+  /** Applies to the servers that start later. */
+  long sessionMemoryBytes = 1L << 30;
+
   /** The bytes written so far, by partition and attempt id. */
   final Map<Integer, Map<Long, String>> writtenStreams = new TreeMap<>();
 

@@ -172,7 +172,13 @@ final class ScriptedServer {
                   corruptionReports.add(call.getRequest());
                   call.respond(Empty.getDefaultInstance());
                 });
-    rpcServer = new RpcServer(process, cluster.network.attach(process), () -> keyRing, service);
+    rpcServer =
+        new RpcServer(
+            process,
+            cluster.network.attach(process),
+            () -> keyRing,
+            service,
+            cluster.sessionMemoryBytes);
     rpcServer.setIdentity(serverId, cluster.scheduler.getRandom().nextLong());
     try {
       rpcServer.listen(getAddress());

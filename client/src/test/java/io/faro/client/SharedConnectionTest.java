@@ -5,9 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.faro.core.Durability;
 import io.faro.core.FeatureLevel;
 import io.faro.core.placement.ClusterMap;
+import io.faro.testing.support.SimulatedProcess;
+import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.auth.Credential;
 import io.faro.transport.auth.KeyRing;
 import io.faro.transport.auth.Principal;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +106,53 @@ class SharedConnectionTest extends ClientTestBase {
     assertComplete(startRead(client), SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anApplicationOverItsShareOfTheHeapFailsNoOther(boolean reconnects) {
+    sessionMemoryBytes = 256 << 10;
+    startCluster(FeatureLevel.V0_3_0, 3);
+    selectApplication(1, keyRing);
+    commitAttempt(1, 100);
+    selectApplication(2, keyRing);
+    commitAttempt(2, 100);
+    if (reconnects) {
+      servers.forEach(server -> network.resetConnections(server.host));
+    }
+    scheduler.runFor(SECOND);
+    servers.forEach(server -> exhaustShare(server, 1));
+
+    // A write that waits makes the client ping its servers.
+    servers.forEach(server -> server.holdsAcknowledgements = true);
+    CompletableFuture<MapCommit> commit = startAttempt(3, 100);
+    scheduler.runFor(Duration.ofMillis(400));
+    servers.forEach(ScriptedServer::releaseHeldAnswers);
+
+    await(commit, ROUND_TRIPS);
+    assertThat(client.getStatistics().redirectedSliceCount()).isZero();
+    assertThat(client.getStatistics().singleCopySliceCount()).isZero();
+    assertComplete(startRead(client), SECOND);
+  }
+
+  @Test
+  void provesALossAfterTheKeyOfAnotherApplicationWasRemoved() {
+    startCluster(FeatureLevel.V0_3_0, 3);
+    KeyRing bothKeys = keyRing.withNewKey(scheduler.getRandom());
+    KeyRing rotated = bothKeys.withIssuingKey(bothKeys.getKeyIds().get(1));
+    servers.forEach(server -> server.keyRing = rotated);
+    selectApplication(1, keyRing);
+    commitAttempt(1, 100);
+    selectApplication(2, rotated);
+    commitAttempt(2, 100);
+    servers.forEach(server -> server.blocks.clear());
+    // This read connects to every server, so that the next one needs no probe.
+    awaitFailure(startRead(client).result, Duration.ofSeconds(5), DataLossException.class);
+
+    servers.forEach(server -> server.keyRing = rotated.withoutKey(keyRing.getKeyIds().get(0)));
+    scheduler.runFor(Duration.ofSeconds(2));
+
+    awaitFailure(startRead(client).result, Duration.ofSeconds(5), DataLossException.class);
+  }
+
   @Test
   void theConnectionsOutliveAnIdleApplicationAndCloseAfterTheLast() {
     startCluster(FeatureLevel.V0_3_0, 3);
@@ -130,6 +184,32 @@ class SharedConnectionTest extends ClientTestBase {
     scheduler.runFor(SECOND);
 
     assertThat(servers).filteredOn(server -> server.subscriptionCount > 0).hasSize(4);
+  }
+
+  /**
+   * Makes {@code server} hold requests from another client of the application, until it refuses.
+   */
+  private void exhaustShare(ScriptedServer server, long applicationId) {
+    SimulatedProcess process = new SimulatedProcess(scheduler, "client-of-" + server.host);
+    RpcConnection connection =
+        await(
+            new RpcClient(
+                    process,
+                    network.attach(process),
+                    () -> keyRing.issue(Principal.ofApplication(9)))
+                .connect(server.getAddress(), Notification.Listener.NONE),
+            SECOND);
+    Credential credential = keyRing.issue(Principal.ofApplication(applicationId));
+    CompletableFuture<?> lastCall = CompletableFuture.completedFuture(null);
+    server.holdsReads = true;
+    while (!lastCall.isCompletedExceptionally()) {
+      lastCall =
+          connection.call(
+              credential, Methods.LOCATE, LocateRequest.getDefaultInstance(), Duration.ofHours(1));
+      scheduler.runFor(Duration.ofMillis(5));
+    }
+    assertThat(awaitFailure(lastCall, Duration.ZERO, Exception.class))
+        .hasMessageContaining("share of the heap");
   }
 
   private void startCluster(FeatureLevel level, int serverCount) {

@@ -19,6 +19,7 @@ import java.net.ProtocolException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -267,6 +268,10 @@ final class AcceptedConnection {
     SessionTable table = new SessionTable(server, this, nonces, credential);
     sessions = table;
     cancelHandshakeTimer();
+    if (!Objects.requireNonNull(table.getSelected()).isOpen()) {
+      // The peer can then connect as another application.
+      connection.send(Frame.of(Frame.ERROR, 0, 0, MEMORY_EXCEEDED));
+    }
     // This closes the connection if its first session got no memory.
     reserve(table, 0, 0);
     byte[] proof = credential.sign(FramedConnection.WELCOME_PURPOSE, nonces);

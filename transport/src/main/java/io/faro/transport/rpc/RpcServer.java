@@ -66,7 +66,8 @@ public final class RpcServer implements AutoCloseable {
     this(platform, network, keyRing, service, Runtime.getRuntime().maxMemory() / HEAP_DIVISOR);
   }
 
-  RpcServer(
+  /** {@code memoryBytes} bounds the heap that the sessions of clients occupy together. */
+  public RpcServer(
       Platform platform,
       Network network,
       Supplier<KeyRing> keyRing,

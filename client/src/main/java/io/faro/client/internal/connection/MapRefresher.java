@@ -126,7 +126,7 @@ public final class MapRefresher {
         new RpcClient(
             context.platform(),
             context.network().getLinkNetwork(),
-            () -> pool.getProbeCalls().getCredential());
+            () -> pool.getFirstCalls().getCredential());
     return new CoordinatorMapSource(context, client, addresses);
   }
 
@@ -148,24 +148,27 @@ public final class MapRefresher {
   private void requestMap(ServerLink link, Runnable onDone) {
     record MapAnswer(ClusterMap clusterMap, long ageMillis) {}
     long requestNanos = context.getNanos();
-    pool.getProbeCalls()
-        .call(
-            link,
-            Methods.GET_CLUSTER_MAP,
-            ClusterMapRequest.newBuilder().setKnownVersion(getVersion()).build(),
-            Unpooled.EMPTY_BUFFER,
-            reply -> {
-              ClusterMapResponse response = ServerCalls.discardPayload(reply);
-              return new MapAnswer(
-                  ProtoConversions.decodeClusterMap(response.getMemberList()),
-                  response.hasConfirmationAgeMillis() ? response.getConfirmationAgeMillis() : -1);
-            },
-            answer -> {
-              long ageNanos = TimeUnit.MILLISECONDS.toNanos(answer.ageMillis);
-              recordConfirmedMap(answer.clusterMap, ageNanos >= 0 ? requestNanos - ageNanos : 0);
-              onDone.run();
-            },
-            failure -> onDone.run());
+    ServerCalls calls = link.getProbeCalls();
+    calls.call(
+        link,
+        Methods.GET_CLUSTER_MAP,
+        ClusterMapRequest.newBuilder().setKnownVersion(getVersion()).build(),
+        Unpooled.EMPTY_BUFFER,
+        reply -> {
+          ClusterMapResponse response = ServerCalls.discardPayload(reply);
+          return new MapAnswer(
+              ProtoConversions.decodeClusterMap(response.getMemberList()),
+              response.hasConfirmationAgeMillis() ? response.getConfirmationAgeMillis() : -1);
+        },
+        answer -> {
+          long ageNanos = TimeUnit.MILLISECONDS.toNanos(answer.ageMillis);
+          recordConfirmedMap(answer.clusterMap, ageNanos >= 0 ? requestNanos - ageNanos : 0);
+          onDone.run();
+        },
+        failure -> {
+          link.replaceProbeCalls(calls, failure);
+          onDone.run();
+        });
   }
 
   private List<ServerLink> listReadableLinks() {

@@ -27,7 +27,7 @@ final class ServerConnection {
     CONNECTED
   }
 
-  /** The applications of one client may have credentials of an old and of a new key. */
+  /** A server may refuse an application for its key, or for its share of the heap. */
   private static final int MAX_CREDENTIALS_PER_PROBE = 3;
 
   final ServerLink link;
@@ -36,6 +36,9 @@ final class ServerConnection {
   private final ServerPool pool;
   private State state = State.DISCONNECTED;
   private @Nullable RpcConnection connection;
+
+  /** Null until a call as the pool's first application has failed. */
+  private @Nullable ServerCalls probeCalls;
 
   /** Rises with each disconnection, which voids the callbacks of the previous connection. */
   private int generation;
@@ -57,6 +60,20 @@ final class ServerConnection {
 
   @Nullable RpcConnection get() {
     return connection != null && connection.isOpen() ? connection : null;
+  }
+
+  /** Returns the application that makes the calls to this server that serve all applications. */
+  ServerCalls getProbeCalls() {
+    return probeCalls == null || probeCalls.isClosed() ? pool.getFirstCalls() : probeCalls;
+  }
+
+  /**
+   * Selects the next application after a call of {@code failed}, because the server may serve the
+   * others. Returns whether there is another.
+   */
+  boolean replaceProbeCalls(ServerCalls failed, RpcException failure) {
+    probeCalls = pool.selectNextCalls(failed, failure);
+    return probeCalls != failed;
   }
 
   boolean isProbing() {
@@ -101,7 +118,7 @@ final class ServerConnection {
   void connectToSuccessor() {
     int startGeneration = generation;
     context.runOnCompletion(
-        connect(startGeneration + 1, pool.getProbeCalls()),
+        connect(startGeneration + 1, getProbeCalls()),
         (opened, failure) -> {
           if (opened != null
               && startGeneration == generation
@@ -131,8 +148,8 @@ final class ServerConnection {
     }
     switch (state) {
       case AWAITING_SOCKET -> context.sockets().addWaiter(socketTicket, this);
-      case OPENING -> openConnection(generation, pool.getProbeCalls());
-      case PINGING -> requestPhase(generation, pool.getProbeCalls());
+      case OPENING -> openConnection(generation, getProbeCalls());
+      case PINGING -> requestPhase(generation, getProbeCalls());
       case CONNECTED, DISCONNECTED -> {}
     }
   }
@@ -210,13 +227,13 @@ final class ServerConnection {
     }
   }
 
-  /** The server may refuse one application's credential, and serve the others. */
   private void onProbeFailed(ServerCalls calls, RpcException failure) {
     if (failure.lacksSocket()) {
       context.sockets().recordLinkFailure(String.valueOf(failure.getMessage()));
       setState(State.AWAITING_SOCKET);
-    } else if (failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED
-        && pool.replaceProbeCalls(calls)
+    } else if (replaceProbeCalls(calls, failure)
+        && (failure.getCode() == ErrorCode.ERROR_CODE_UNAUTHENTICATED
+            || failure.getCode() == ErrorCode.ERROR_CODE_UNAVAILABLE)
         && ++refusalCount < MAX_CREDENTIALS_PER_PROBE) {
       setState(state);
     } else {

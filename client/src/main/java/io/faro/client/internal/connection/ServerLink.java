@@ -203,7 +203,7 @@ public final class ServerLink {
   public void pingUnlessSentSince(long nanos) {
     if (activity.getLastPingNanos() < nanos) {
       // The periodic probe reads the phase, and handles a failure.
-      pool.getProbeCalls().ping(this, notice -> notifyWatches(), failure -> {});
+      getProbeCalls().ping(this, notice -> notifyWatches(), failure -> {});
     }
   }
 
@@ -226,6 +226,16 @@ public final class ServerLink {
 
   String getProblem() {
     return isProbeDeferred() ? context.sockets().getLastFailure() : problem;
+  }
+
+  /** As {@link ServerConnection#getProbeCalls}. */
+  ServerCalls getProbeCalls() {
+    return connection.getProbeCalls();
+  }
+
+  /** As {@link ServerConnection#replaceProbeCalls}. */
+  void replaceProbeCalls(ServerCalls failed, RpcException failure) {
+    connection.replaceProbeCalls(failed, failure);
   }
 
   ServerPool getPool() {

@@ -4,7 +4,9 @@ import io.faro.core.FeatureLevel;
 import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.core.runtime.EventLoop;
+import io.faro.transport.proto.ErrorCode;
 import io.faro.transport.rpc.RpcConnection;
+import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -31,7 +33,7 @@ public final class ServerPool {
   private final Map<Integer, ServerLink> linksById = new HashMap<>();
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  /** The first makes the calls that serve all applications. The last one stays after its end. */
+  /** The last one stays after its end, for the calls that serve all applications. */
   private final List<ServerCalls> applications = new ArrayList<>();
 
   private ClusterMap clusterMap = ClusterMap.EMPTY;
@@ -90,21 +92,24 @@ public final class ServerPool {
     }
   }
 
-  /** Returns the application as which the pool connects, probes and requests the cluster map. */
-  ServerCalls getProbeCalls() {
+  /** Returns the application that asks the coordinators, and that a new link connects as. */
+  ServerCalls getFirstCalls() {
     return applications.get(0);
   }
 
   /**
-   * Prefers the applications of other keys, and then any other, after a server has refused the
-   * credential of {@code refused}. Returns whether there is another.
+   * Returns the application that follows {@code failed}. After a refusal of its credential, those
+   * of other keys come first.
    */
-  boolean replaceProbeCalls(ServerCalls refused) {
-    String keyId = refused.getCredential().getKeyId();
+  ServerCalls selectNextCalls(ServerCalls failed, RpcException failure) {
+    if (failure.getCode() != ErrorCode.ERROR_CODE_UNAUTHENTICATED) {
+      return applications.get((applications.indexOf(failed) + 1) % applications.size());
+    }
+    String keyId = failed.getCredential().getKeyId();
     applications.sort(
         Comparator.comparing((ServerCalls calls) -> calls.getCredential().getKeyId().equals(keyId))
-            .thenComparing(calls -> calls == refused));
-    return getProbeCalls() != refused;
+            .thenComparing(calls -> calls == failed));
+    return getFirstCalls();
   }
 
   /** Adopts {@code newMap} if it is newer. */

@@ -68,7 +68,7 @@ final class SilenceReports {
         && pool.has(link)
         && subscriptions.keySet().stream().allMatch(link::isIndependentOf)) {
       subscriptions.put(link, connection);
-      pool.getProbeCalls()
+      link.getProbeCalls()
           .call(
               link,
               Methods.SUBSCRIBE_TO_SILENT_SERVERS,
