@@ -82,6 +82,8 @@ class SecurityIT {
               "report_waits",
               "flush",
               "get_phase",
+              "subscribe_to_silent_servers",
+              "record_holders",
               "get_cluster_map",
               "renew_lease",
               "end_application"));
