@@ -62,6 +62,21 @@ What failed first:
 
 Spark also selects among consumers of equal size by identity hash code; the recorder makes that the order of their first requests.
 
+## Deadlocks of the reservation
+
+"None waits for another that waits" held only for memory. A task with a reservation can also wait for another task, which Spark blocks without a timeout while it cannot get half of its share.
+`ReplayLivenessIT` has two such jobs; neither ended within its 45 s on Spark 4.3.0.
+
+| The recomputation waits for | Fix |
+|---|---|
+| Another task of its barrier stage | Barrier tasks reserve nothing, and repeat only the refusals. They all run again together, so their shares are similar to the first ones. |
+| The lock of a cached block that another job's task is computing | While a reservation exists, the executor looks every 5 s for one thread that waits for a block's lock and one that waits for memory. It then returns the unused part. If the map differs as a result, its retry finds the block cached. |
+
+Two options were rejected by reasoning. A reservation at the first request deadlocks too, because SQL's aggregation takes a page before it reads its input. A timeout for the unused part would take it from every long map on a busy executor.
+Tasks that wait for each other in the application's own code are not detected.
+
+A killed task also kept its slot for up to 10 minutes if it was queued behind another job's reservation, because only the first in the queue checked for a kill. Now each does.
+
 ## Cost
 
 A request and its release took 12 to 29 µs instead of 1 to 7, on busy cores, mostly for walking the stack. Operators request pages of 1 to 64 MiB. By their fields, the driver's record of a map has about 150 bytes, and 16 for each of up to 1,024 refusals.
@@ -74,7 +89,7 @@ The retry of a map that is really nondeterministic can evict cached blocks for n
 - An executor may be smaller than the first, or busy with other jobs for longer than the waits.
 - A map may have more than 1,024 refusals, or objects whose estimated sizes differ between JVMs.
 - A cache that was filled by an earlier job, and is lost as well, is computed with new grants.
-- A barrier stage has only first attempts.
+- A barrier task has no reservation, so it may get less memory than its lost attempt.
 
 ## The other false changes
 

@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
+import org.apache.spark.BarrierTaskContext;
 import org.apache.spark.SparkConf;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
@@ -54,6 +56,7 @@ public final class GrantRecorder extends MemoryManager {
   private long lastRequestId;
   private boolean hasSpilledOtherThread;
   private @Nullable MemoryGrants replayedGrants;
+  private @Nullable Future<?> deadlockChecks;
 
   private GrantRecorder(SparkConf conf, MemoryManager manager, long taskId) {
     // The superclass derives the memory mode and the allocator from conf. Its pools stay unused.
@@ -90,16 +93,34 @@ public final class GrantRecorder extends MemoryManager {
 
   /** Waits for the memory that {@code grants} need, and then answers requests as they did. */
   void startReplay(MemoryGrants grants, TaskContext context) throws InterruptedException {
-    int attemptNumber = context.attemptNumber();
-    boolean isRetry = attemptNumber > 0;
+    // The tasks of a barrier stage wait for each other, so none may hold memory in advance.
+    if (!(context instanceof BarrierTaskContext)) {
+      reservePeak(grants, context);
+    }
+    synchronized (manager) {
+      pageBytes = grants.getPageBytes();
+      replayedGrants = context.attemptNumber() == UNRESTRICTED_ATTEMPT_NUMBER ? null : grants;
+    }
+  }
+
+  private void reservePeak(MemoryGrants grants, TaskContext context) throws InterruptedException {
+    boolean isRetry = context.attemptNumber() > 0;
     new PeakReservation(
             manager, pools, grants, isRetry ? SparkEnv.get().blockManager().memoryStore() : null)
         .reserveMemory(
             isRetry ? RETRY_RESERVATION_TIMEOUT : FIRST_RESERVATION_TIMEOUT,
             context::killTaskIfInterrupted);
     synchronized (manager) {
-      pageBytes = grants.getPageBytes();
-      replayedGrants = attemptNumber == UNRESTRICTED_ATTEMPT_NUMBER ? null : grants;
+      deadlockChecks = DeadlockMonitor.scheduleChecks(this::cancelReservation);
+    }
+  }
+
+  private void cancelReservation() {
+    synchronized (manager) {
+      pools.values().forEach(TaskPool::cancelReservation);
+      if (deadlockChecks != null) {
+        deadlockChecks.cancel(false);
+      }
     }
   }
 
@@ -158,7 +179,7 @@ public final class GrantRecorder extends MemoryManager {
   @Override
   public long releaseAllExecutionMemoryForTask(long taskId) {
     synchronized (manager) {
-      pools.values().forEach(TaskPool::cancelReservation);
+      cancelReservation();
       return manager.releaseAllExecutionMemoryForTask(taskId);
     }
   }

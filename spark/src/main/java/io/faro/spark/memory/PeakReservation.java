@@ -2,8 +2,8 @@ package io.faro.spark.memory;
 
 import java.time.Duration;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.spark.memory.MemoryManager;
 import org.apache.spark.memory.MemoryMode;
 import org.apache.spark.storage.memory.MemoryStore;
@@ -17,7 +17,7 @@ final class PeakReservation {
   private static final long POLL_INTERVAL_MILLIS = 20;
 
   /** An executor's tasks reserve in order of arrival, so that small ones do not starve a large. */
-  private static final ReentrantLock QUEUE = new ReentrantLock(/* fair= */ true);
+  private static final Queue<PeakReservation> QUEUE = new ConcurrentLinkedQueue<>();
 
   private final MemoryManager manager;
   private final Map<MemoryMode, TaskPool> pools;
@@ -43,17 +43,18 @@ final class PeakReservation {
     if (pools.keySet().stream().allMatch(mode -> grants.getPeakBytes(mode) == 0)) {
       return;
     }
-    if (!QUEUE.tryLock(timeout.toNanos(), TimeUnit.NANOSECONDS)) {
-      tryReserve(true);
-      return;
-    }
+    QUEUE.add(this);
     try {
-      while (!tryReserve(System.nanoTime() - deadlineNanos >= 0)) {
+      while (true) {
+        boolean isExpired = System.nanoTime() - deadlineNanos >= 0;
+        if ((isExpired || equals(QUEUE.peek())) && tryReserve(isExpired)) {
+          return;
+        }
         cancellationCheck.run();
         Thread.sleep(POLL_INTERVAL_MILLIS);
       }
     } finally {
-      QUEUE.unlock();
+      QUEUE.remove(this);
     }
   }
 

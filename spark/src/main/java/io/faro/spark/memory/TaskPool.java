@@ -112,7 +112,7 @@ final class TaskPool {
     return reservedBytes == byteCount;
   }
 
-  /** Returns the spare bytes to the executor, before the first request or at the task's end. */
+  /** Returns the spare bytes to the executor. Later requests use its pool. */
   void cancelReservation() {
     if (spareBytes > overcommittedBytes) {
       manager.releaseExecutionMemory(spareBytes - overcommittedBytes, taskId, mode);

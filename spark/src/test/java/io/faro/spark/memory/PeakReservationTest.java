@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.spark.SparkConf;
 import org.apache.spark.TaskKilledException;
@@ -86,6 +88,27 @@ class PeakReservationTest {
     assertThatThrownBy(() -> reserveMemory(900, LONG_TIMEOUT, PeakReservationTest::killTask))
         .isInstanceOf(TaskKilledException.class);
     assertThat(manager.executionMemoryUsed()).isEqualTo(500);
+  }
+
+  @Test
+  void killedTaskStopsWaitingBehindAnother() throws Exception {
+    manager.acquireExecutionMemory(500, OTHER_TASK_ID, ON_HEAP);
+    CountDownLatch firstWaits = new CountDownLatch(1);
+    FutureTask<Void> first =
+        new FutureTask<>(
+            () -> {
+              reserveMemory(900, LONG_TIMEOUT, firstWaits::countDown);
+              return null;
+            });
+    new Thread(first).start();
+    firstWaits.await();
+    try {
+      assertThatThrownBy(() -> reserveMemory(100, Duration.ofSeconds(5), PeakReservationTest::killTask))
+          .isInstanceOf(TaskKilledException.class);
+    } finally {
+      manager.releaseAllExecutionMemoryForTask(OTHER_TASK_ID);
+      first.get();
+    }
   }
 
   private static void killTask() {
