@@ -55,9 +55,11 @@ class RandomLossIT {
   private static final int ROW_COUNT = 400;
   private static final int MAX_LOSS_DELAY_MILLIS = 300;
 
-  /** The last is Faro's error for outputs that are lost while Spark sums their sizes. */
+  /** Faro's error for outputs that are lost while Spark sums their sizes. */
+  private static final String SKIPPED_PARTITION_ERROR = "(?s).*skipped as empty.*";
+
   private static final String EXPECTED_ERRORS =
-      "(?s).*(is nondeterministic|indeterminate|skipped as empty).*";
+      SKIPPED_PARTITION_ERROR + "|.*(is nondeterministic|indeterminate).*";
 
   private final SparkEnvironment environment;
   private final RemoteSpark spark;
@@ -71,7 +73,13 @@ class RandomLossIT {
   void returnsOneContentFromFaro() {
     runRounds(
         new HashMap<>(
-            Map.of("spark.master", "local-cluster[2,3,512]", "spark.executor.memory", "512m")));
+            Map.of("spark.master", "local-cluster[2,3,512]", "spark.executor.memory", "512m")), 2);
+  }
+
+  /** An error would otherwise hide that the seal refuses a map with equal records. */
+  @Test
+  void neverRefusesDeterministicMaps() {
+    runRounds(new HashMap<>(Map.of("spark.master", "local[6,4]")), 1);
   }
 
   @Test
@@ -81,11 +89,11 @@ class RandomLossIT {
             LocalClusterSpec.builder(environment.createDirectory()).serverCount(2).build())) {
       Map<String, String> settings = Fallbacks.createSettings(cluster);
       settings.put("spark.master", "local[6,4]");
-      runRounds(settings);
+      runRounds(settings, 2);
     }
   }
 
-  private void runRounds(Map<String, String> settings) {
+  private void runRounds(Map<String, String> settings, int contentCount) {
     long seed = SEED;
     int roundCount = ROUND_COUNT;
     settings.put("spark.stage.maxConsecutiveAttempts", "100");
@@ -96,7 +104,7 @@ class RandomLossIT {
           SplittableRandom random = new SplittableRandom(seed);
           Counts counts = new Counts();
           for (int index = 0; index < roundCount; index++) {
-            new Round(session, context, counts, "seed %d, round %d".formatted(seed, index))
+            new Round(session, context, contentCount, counts, "seed %d, round %d".formatted(seed, index))
                 .run(random.split());
           }
           System.err.printf(
@@ -114,10 +122,10 @@ class RandomLossIT {
   }
 
   /** One shuffle. A row is twice its id, plus the content of its map: 0 or 1. */
-  private record Round(SparkSession session, JavaSparkContext context, Counts counts, String name) {
+  private record Round(SparkSession session, JavaSparkContext context, int contentCount, Counts counts, String name) {
     void run(SplittableRandom random) throws Exception {
       int shuffleId = context.sc().newShuffleId() + 1;
-      JavaRDD<Integer> rows = createRows(context, shuffleId, random.nextLong());
+      JavaRDD<Integer> rows = createRows(context, shuffleId, contentCount, random.nextLong());
       // This assigns shuffleId. Concurrent actions would assign ids in any order.
       rows.toDebugString();
       List<Callable<List<Integer>>> actions = createActions(rows);
@@ -158,7 +166,7 @@ class RandomLossIT {
       try {
         rows = action.call().stream().sorted().toList();
       } catch (Exception e) {
-        assertThat(e).as(name).hasMessageMatching(EXPECTED_ERRORS);
+        assertThat(e).as(name).hasMessageMatching(contentCount == 1 ? SKIPPED_PARTITION_ERROR : EXPECTED_ERRORS);
         counts.errorCount.incrementAndGet();
         return;
       }
@@ -219,13 +227,13 @@ class RandomLossIT {
   }
 
   /** The content of a map depends on its attempt, and decides the partitions of its rows. */
-  private static JavaRDD<Integer> createRows(JavaSparkContext context, int shuffleId, long seed) {
+  private static JavaRDD<Integer> createRows(JavaSparkContext context, int shuffleId, int contentCount, long seed) {
     return createIntegers(context, ROW_COUNT, MAP_COUNT)
         .mapPartitionsToPair(
             ids -> {
               SplittableRandom random =
                   new SplittableRandom(seed + TaskContext.get().taskAttemptId());
-              int content = random.nextInt(2);
+              int content = random.nextInt(contentCount);
               switch (random.nextInt(10)) {
                 case 0 -> failStageAttempt(shuffleId);
                 case 1, 2 -> Thread.sleep(random.nextInt(600));

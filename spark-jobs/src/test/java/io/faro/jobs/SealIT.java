@@ -87,16 +87,38 @@ class SealIT {
         (session, context) -> {
           JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
           JavaRDD<Integer> cached = ids.map(id -> id).cache();
+          JavaRDD<Integer> cachedBehindShuffle = ids.distinct(2).cache();
           JavaRDD<Integer> checkpointed = ids.map(id -> id);
           checkpointed.rdd().localCheckpoint();
           List<Integer> expected = cached.collect();
           checkpointed.count();
+          cachedBehindShuffle.count();
           loseAllShuffles(context);
 
           assertFailsAsNondeterministic(cached.union(ids)::collect);
           assertFailsAsNondeterministic(checkpointed.union(ids)::collect);
+          assertFailsAsNondeterministic(cachedBehindShuffle.union(ids)::collect);
+          assertAllIds(cachedBehindShuffle.collect());
           assertThat(cached.collect()).isEqualTo(expected);
           assertThat(checkpointed.collect()).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  void keepsIntactShuffleThatHasReadALostOne() {
+    spark.runApplication(
+        (session, context) -> {
+          JavaRDD<Integer> ids = partitionRandomly(createIntegers(context, ID_COUNT, 2));
+          JavaRDD<Integer> cached = ids.map(id -> id).cache();
+          cached.count();
+          getTracker(context).unregisterAllMapAndMergeOutput(0);
+          // These maps read only the cache.
+          JavaRDD<Integer> reshuffled = cached.distinct(2);
+          assertAllIds(reshuffled.collect());
+          cached.unpersist(true);
+
+          assertFailsAsNondeterministic(reshuffled.union(ids)::collect);
+          assertAllIds(reshuffled.collect());
         });
   }
 
