@@ -44,7 +44,15 @@ Each rule has a test that failed on Spark 3.5 and 4 with the rule removed.
 | A late map replaces a sealed output | Rule 2 | `SealIT.restoresSealedOutputThatALateMapHasReplaced` |
 | Spark 4's file cleanup | Rule 3 | `acceptsNewContentOfARemovedShuffle` |
 
-By reading, two narrow races remain, and both end in the explicit error: a map whose completion is already in the scheduler's queue when its shuffle falls back can complete it, and a refusal can arrive just before the last map registers.
+Two races remained at first, and `FallbackSealIT.survivesARefusalWhileTheSchedulerCompletesTheShuffle` reproduced both by blocking the scheduler's thread. Each failed a random shuffle without a loss.
+
+- The report of the lost executor was an event, so completions that were already queued came first and completed the shuffle. The scheduler's thread now makes that call itself, directly before it would register a map of an earlier placement.
+- A refusal could arrive between the last map's report and its registration. A shuffle now counts as complete from that report. Spark can still ignore the map, so this answers only one refusal; a second one within the same registration would still fail the job.
+
+Not sealing such a shuffle was rejected: adaptive execution has already used its statistics.
+
+**Open.** An output that stays unreachable for `read.timeout` is unregistered for good, so a random shuffle fails even after its servers return (`ServerFailureIT.readsRandomShuffleWhenItsServersReturn`, expected to fail).
+A refused map could ask the driver to search for the sealed attempt and register it again. That was not built.
 
 **A wrong guess.** The first version kept the seal of a shuffle that is removed while a job reads it. Spark also deletes that shuffle from the driver's tracker, so the job failed in either case, and the rule was dropped.
 

@@ -14,9 +14,11 @@ import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import java.io.IOException;
 import java.io.Serializable;
+import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -26,8 +28,14 @@ import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.scheduler.CompletionEvent;
+import org.apache.spark.util.AccumulatorV2;
+import org.apache.spark.util.LongAccumulator;
 import org.apache.spark.util.TaskCompletionListener;
+import org.apache.spark.util.Utils;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import scala.Tuple2;
 
 /** Without a loss, a random shuffle must survive late maps of another placement. */
@@ -63,7 +71,7 @@ class FallbackSealIT {
                   context,
                   (mapIndex, stageAttempt) -> {
                     if (mapIndex == 0 && stageAttempt == 0) {
-                      passAfterCommit(lateGate);
+                      passAtTaskEnd(lateGate);
                     } else if (stageAttempt == 0) {
                       lateGate.awaitArrivals(1, new CompletableFuture<>());
                       return true;
@@ -108,6 +116,55 @@ class FallbackSealIT {
           lateGate.open();
           waitUntil(() -> log.getFailures().stream().anyMatch(text -> text.contains("quota")));
           assertThat(ids.collect()).isEqualTo(expected);
+        });
+  }
+
+  /**
+   * The scheduler's thread is blocked directly before it registers a map, when the quota refuses a
+   * late one. That map is the last, or the completion of the last is in the scheduler's queue.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void survivesARefusalWhileTheSchedulerCompletesTheShuffle(boolean blocksAtLastMap)
+      throws Exception {
+    Gate lateGate = this.lateGate;
+    Gate schedulerGate = secondGate;
+    Gate refusalGate = new Gate(environment.createDirectory());
+    runWithQuota(
+        (session, context) -> {
+          int shuffleId = context.sc().newShuffleId() + 1;
+          MergeBlocker blocker = new MergeBlocker(schedulerGate, blocksAtLastMap ? 2 : 1);
+          context.sc().register(blocker);
+          byte[] encodedBlocker = Utils.serialize(blocker);
+          JavaFutureAction<List<Integer>> job =
+              createRandomIds(
+                      context,
+                      (mapIndex, stageAttempt) -> {
+                        if (stageAttempt > 0) {
+                          // Spark merges a task's accumulators in the order of deserialization.
+                          Utils.deserialize(encodedBlocker, MergeBlocker.class.getClassLoader());
+                          return false;
+                        } else if (mapIndex == 1) {
+                          failStageAttempt(shuffleId);
+                        }
+                        lateGate.pass();
+                        passAtTaskEnd(refusalGate);
+                        return true;
+                      })
+                  .collectAsync();
+          try {
+            schedulerGate.awaitArrivals(1, job);
+            Queue<?> events =
+                context.sc().dagScheduler().eventProcessLoop().org$apache$spark$util$EventLoop$$eventQueue();
+            waitUntil(() -> blocksAtLastMap || events.stream().anyMatch(CompletionEvent.class::isInstance));
+            lateGate.open();
+            refusalGate.awaitArrivals(1, job);
+          } finally {
+            refusalGate.open();
+            schedulerGate.open();
+          }
+          assertAllIds(job.get());
+          Reference.reachabilityFence(blocker);
         });
   }
 
@@ -172,17 +229,36 @@ class FallbackSealIT {
     }
   }
 
-  private static void passAfterCommit(Gate gate) {
-    TaskContext.get()
-        .addTaskCompletionListener(
-            (TaskCompletionListener)
-                task -> {
-                  try {
-                    gate.pass();
-                  } catch (IOException | InterruptedException e) {
-                    throw new IllegalStateException(e);
-                  }
-                });
+  /** Blocks the scheduler's thread at the completion of a task. */
+  private static final class MergeBlocker extends LongAccumulator {
+    private static final long serialVersionUID = 1L;
+
+    private final Gate gate;
+    private int remainingCount;
+
+    MergeBlocker(Gate gate, int taskCount) {
+      this.gate = gate;
+      this.remainingCount = taskCount;
+    }
+
+    @Override
+    public void merge(AccumulatorV2<Long, Long> other) {
+      if (--remainingCount == 0) {
+        passGate(gate);
+      }
+    }
+  }
+
+  private static void passAtTaskEnd(Gate gate) {
+    TaskContext.get().addTaskCompletionListener((TaskCompletionListener) task -> passGate(gate));
+  }
+
+  private static void passGate(Gate gate) {
+    try {
+      gate.pass();
+    } catch (IOException | InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
   }
 
   /** Shuffles the ids of two maps with random values. */

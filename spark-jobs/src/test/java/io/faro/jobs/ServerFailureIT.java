@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -18,6 +19,7 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ForEachSparkVersion
 class ServerFailureIT {
@@ -95,6 +97,38 @@ class ServerFailureIT {
                   .contains("DataLossException");
             });
     environment.eraseServersAtGate(gate, 2, job);
+    job.join();
+  }
+
+  @Test
+  @ExpectedToFail("the driver never registers an output again that it has found unreachable")
+  void readsRandomShuffleWhenItsServersReturn() throws Exception {
+    Gate stopGate = new Gate(environment.createDirectory());
+    Gate restartGate = new Gate(environment.createDirectory());
+    CompletableFuture<?> job =
+        spark.submitApplication(
+            Map.of("spark.faro.read.timeout", "2s"),
+            (session, context) -> {
+              JavaRDD<Integer> ids =
+                  RandomData.partitionRandomly(
+                      createIntegers(context, RandomData.ID_COUNT, 1)
+                          .mapPartitions(
+                              input -> {
+                                if (stopGate.isOpen()) {
+                                  restartGate.pass();
+                                }
+                                return input;
+                              }));
+              ids.count();
+              stopGate.pass();
+              RandomData.assertAllIds(ids.collect());
+            });
+    stopGate.awaitArrivals(1, job);
+    IntStream.range(0, SparkEnvironment.SERVER_COUNT).forEach(environment::killServer);
+    stopGate.open();
+    restartGate.awaitArrivals(1, job);
+    environment.restartServers();
+    restartGate.open();
     job.join();
   }
 

@@ -45,7 +45,7 @@ final class SealedOutputs {
   /** Runs on the scheduler's thread, directly before Spark registers or ignores {@code map}. */
   synchronized void recordMap(MapOutput map) {
     resolveCandidate();
-    if (map.builtIn()) {
+    if (map.isBuiltIn()) {
       builtInDigestsByAttemptId.put(map.attemptId(), map.digest());
     }
     MapStatus current = outputs.findStatus(map.mapIndex());

@@ -34,7 +34,7 @@ public final class Placement implements Serializable {
     return version;
   }
 
-  /** Returns the synthetic executor id of the outputs in Faro, which no other placement has. */
+  /** Returns the unique synthetic executor id of outputs in Faro, or "" for the built-in shuffle. */
   public String getExecutorId() {
     return executorId;
   }
