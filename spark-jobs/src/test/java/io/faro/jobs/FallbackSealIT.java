@@ -155,8 +155,14 @@ class FallbackSealIT {
           try {
             schedulerGate.awaitArrivals(1, job);
             Queue<?> events =
-                context.sc().dagScheduler().eventProcessLoop().org$apache$spark$util$EventLoop$$eventQueue();
-            waitUntil(() -> blocksAtLastMap || events.stream().anyMatch(CompletionEvent.class::isInstance));
+                context
+                    .sc()
+                    .dagScheduler()
+                    .eventProcessLoop()
+                    .org$apache$spark$util$EventLoop$$eventQueue();
+            waitUntil(
+                () ->
+                    blocksAtLastMap || events.stream().anyMatch(CompletionEvent.class::isInstance));
             lateGate.open();
             refusalGate.awaitArrivals(1, job);
           } finally {

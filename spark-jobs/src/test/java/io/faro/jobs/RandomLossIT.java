@@ -73,7 +73,8 @@ class RandomLossIT {
   void returnsOneContentFromFaro() {
     runRounds(
         new HashMap<>(
-            Map.of("spark.master", "local-cluster[2,3,512]", "spark.executor.memory", "512m")), 2);
+            Map.of("spark.master", "local-cluster[2,3,512]", "spark.executor.memory", "512m")),
+        2);
   }
 
   /** An error would otherwise hide that the seal refuses a map with equal records. */
@@ -104,7 +105,12 @@ class RandomLossIT {
           SplittableRandom random = new SplittableRandom(seed);
           Counts counts = new Counts();
           for (int index = 0; index < roundCount; index++) {
-            new Round(session, context, contentCount, counts, "seed %d, round %d".formatted(seed, index))
+            new Round(
+                    session,
+                    context,
+                    contentCount,
+                    counts,
+                    "seed %d, round %d".formatted(seed, index))
                 .run(random.split());
           }
           System.err.printf(
@@ -122,7 +128,12 @@ class RandomLossIT {
   }
 
   /** One shuffle. A row is twice its id, plus the content of its map: 0 or 1. */
-  private record Round(SparkSession session, JavaSparkContext context, int contentCount, Counts counts, String name) {
+  private record Round(
+      SparkSession session,
+      JavaSparkContext context,
+      int contentCount,
+      Counts counts,
+      String name) {
     void run(SplittableRandom random) throws Exception {
       int shuffleId = context.sc().newShuffleId() + 1;
       JavaRDD<Integer> rows = createRows(context, shuffleId, contentCount, random.nextLong());
@@ -166,7 +177,9 @@ class RandomLossIT {
       try {
         rows = action.call().stream().sorted().toList();
       } catch (Exception e) {
-        assertThat(e).as(name).hasMessageMatching(contentCount == 1 ? SKIPPED_PARTITION_ERROR : EXPECTED_ERRORS);
+        assertThat(e)
+            .as(name)
+            .hasMessageMatching(contentCount == 1 ? SKIPPED_PARTITION_ERROR : EXPECTED_ERRORS);
         counts.errorCount.incrementAndGet();
         return;
       }
@@ -227,7 +240,8 @@ class RandomLossIT {
   }
 
   /** The content of a map depends on its attempt, and decides the partitions of its rows. */
-  private static JavaRDD<Integer> createRows(JavaSparkContext context, int shuffleId, int contentCount, long seed) {
+  private static JavaRDD<Integer> createRows(
+      JavaSparkContext context, int shuffleId, int contentCount, long seed) {
     return createIntegers(context, ROW_COUNT, MAP_COUNT)
         .mapPartitionsToPair(
             ids -> {

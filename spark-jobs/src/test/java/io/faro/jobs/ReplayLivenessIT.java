@@ -105,9 +105,7 @@ class ReplayLivenessIT {
 
   /** The tasks use all memory one after another, with barriers between them. */
   private static final class AlternatingTasks
-      extends AbstractFunction1<
-          Iterator<Integer>, Iterator<Integer>>
-      implements Serializable {
+      extends AbstractFunction1<Iterator<Integer>, Iterator<Integer>> implements Serializable {
     private static final long serialVersionUID = 1L;
 
     @Override

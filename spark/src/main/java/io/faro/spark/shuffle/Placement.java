@@ -34,7 +34,9 @@ public final class Placement implements Serializable {
     return version;
   }
 
-  /** Returns the unique synthetic executor id of outputs in Faro, or "" for the built-in shuffle. */
+  /**
+   * Returns the unique synthetic executor id of outputs in Faro, or "" for the built-in shuffle.
+   */
   public String getExecutorId() {
     return executorId;
   }

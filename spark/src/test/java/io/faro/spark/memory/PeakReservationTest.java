@@ -103,7 +103,8 @@ class PeakReservationTest {
     new Thread(first).start();
     firstWaits.await();
     try {
-      assertThatThrownBy(() -> reserveMemory(100, Duration.ofSeconds(5), PeakReservationTest::killTask))
+      assertThatThrownBy(
+              () -> reserveMemory(100, Duration.ofSeconds(5), PeakReservationTest::killTask))
           .isInstanceOf(TaskKilledException.class);
     } finally {
       manager.releaseAllExecutionMemoryForTask(OTHER_TASK_ID);
