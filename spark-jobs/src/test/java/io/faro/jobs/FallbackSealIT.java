@@ -168,9 +168,9 @@ class FallbackSealIT {
           } finally {
             refusalGate.open();
             schedulerGate.open();
+            Reference.reachabilityFence(blocker);
           }
           assertAllIds(job.get());
-          Reference.reachabilityFence(blocker);
         });
   }
 
