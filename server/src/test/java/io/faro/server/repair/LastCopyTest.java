@@ -2,7 +2,16 @@ package io.faro.server.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import io.faro.server.metrics.Counters;
+import io.faro.transport.auth.KeyRing;
+import io.faro.transport.auth.Principal;
+import io.faro.transport.auth.Role;
+import io.faro.transport.net.NettyNetwork;
+import io.faro.transport.net.Tls;
+import io.faro.transport.rpc.RpcClient;
+import java.util.Random;
 import io.faro.core.Address;
 import io.faro.core.Durability;
 import io.faro.core.block.BlockFormat;
@@ -126,6 +135,30 @@ class LastCopyTest {
 
     assertThatThrownBy(() -> recorder.recordHolders(GROUP, List.of(), false))
         .isInstanceOf(RpcException.class);
+  }
+
+  @Test
+  void leavingServerCountsAnAppendThatFollowsItsScan() {
+    Member self = newMember(1, Status.DECOMMISSIONING, 0);
+    KeyRing keyRing = KeyRing.generate(new Random(1));
+    try (NettyNetwork network = new NettyNetwork(1, Tls.DISABLED);
+        RepairService repair =
+            new RepairService(
+                new RpcClient(platform, network, () -> keyRing.issue(Principal.of(Role.CLUSTER))),
+                store,
+                new RepairService.Settings(1 << 20, 1 << 20),
+                MAP,
+                new Counters(),
+                () -> {})) {
+      repair.updateClusterMap(new ClusterMap(2, List.of(self)), 1);
+      await().until(() -> repair.getProgress().leaving());
+      appendSlice(PushSlice.getDefaultInstance());
+      assertThat(repair.getProgress().pendingBytes()).isZero();
+
+      repair.recordAppend(GROUP, PushSlice.getDefaultInstance(), /* sync= */ false, true);
+
+      assertThat(repair.getProgress().pendingBytes()).isPositive();
+    }
   }
 
   private void setClusterMap(ClusterMap map) {
