@@ -73,6 +73,19 @@ class PeerRecordTest extends ClusterFixture {
     assertThat(countCopies(4, 5)).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void bothHoldersKnowEachOtherOnceADecommissionHasFinished(int lostServerId) {
+    pushPair(1, 2);
+    coordinator.setStatus(2, Member.Status.DECOMMISSIONING);
+    waitUntil(() -> countCopies(3) == 1 && coordinator.isFullyReplicated(2));
+    cluster.stop(2);
+
+    countChecksAfterDeath(lostServerId, 1 + 3 - lostServerId);
+
+    assertThat(countCopies(4, 5)).isOne();
+  }
+
   @Test
   void repairsTheLossOfAHolderThatWasNamedAfterThePush() {
     pushNaming(1, REPLICATED_GROUP, describeHolder(2));

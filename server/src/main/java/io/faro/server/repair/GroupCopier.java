@@ -86,6 +86,7 @@ final class GroupCopier {
         : copyFrom(0)
             .thenCompose(ignored -> copyUnsafeBlocks())
             .thenRun(this::finishPass)
+            .thenCompose(ignored -> nameHoldersToEachOther())
             .thenApply(ignored -> new Result(peerIds, !listingIncomplete));
   }
 
@@ -139,6 +140,27 @@ final class GroupCopier {
       throw new IllegalStateException(
           unregisteredHolder.describe() + " has not registered since its start");
     }
+  }
+
+  /** A server whose own copy does not count may be stopped when one of the two others is lost. */
+  private CompletableFuture<Void> nameHoldersToEachOther() {
+    List<Member> holders =
+        goal.peers().stream()
+            .filter(peer -> goal.copyCount() == 2 && peerIds.contains(peer.serverId()))
+            .toList();
+    return runInSequence(
+        holders.iterator(),
+        peer ->
+            context.peers.recordHolders(
+                peer,
+                group,
+                goal.separation().listPartners(peer, holders).stream()
+                    .map(partner -> newHolder(partner).build())
+                    .toList()));
+  }
+
+  static Holder.Builder newHolder(Member member) {
+    return Holder.newBuilder().setServerId(member.serverId()).setRepairEpoch(member.repairEpoch());
   }
 
   private CompletableFuture<Void> copyPage(CopyTracker tracker) {
@@ -204,7 +226,7 @@ final class GroupCopier {
     // A pass that a peer has requested requests none, or two failed disks would never finish.
     return context
         .peers
-        .recordHolder(peer, group, describeSelf(/* requestsCheck= */ backlog))
+        .recordHolders(peer, group, List.of(describeSelf(/* requestsCheck= */ backlog)))
         .thenCompose(
             ignored ->
                 leaving

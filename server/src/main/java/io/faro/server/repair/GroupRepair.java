@@ -77,9 +77,7 @@ final class GroupRepair {
   private CompletableFuture<Result> copyGroup(Goal goal) {
     // No map records the loss of a process that has not registered.
     Holder holder =
-        Holder.newBuilder()
-            .setServerId(self.serverId())
-            .setRepairEpoch(self.repairEpoch())
+        GroupCopier.newHolder(self)
             .setUntracked(!registered)
             .build();
     // A last copy cannot be repaired anyway. A failed flush must not wait for a leader, and the

@@ -28,6 +28,7 @@ import io.faro.transport.rpc.RpcException;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -89,13 +90,13 @@ final class PeerClient implements AutoCloseable {
         .thenAcceptAsync(ignored -> {}, loop);
   }
 
-  /** Makes {@code peer} record {@code self} as a holder. One of 0.2.1 watches all candidates. */
-  CompletableFuture<Void> recordHolder(Member peer, StoredGroup group, Holder self) {
+  /** Makes {@code peer} record {@code holders}. One of 0.2.1 watches all candidates. */
+  CompletableFuture<Void> recordHolders(Member peer, StoredGroup group, List<Holder> holders) {
     RecordHoldersRequest request =
         RecordHoldersRequest.newBuilder()
             .setApplicationId(group.applicationId())
             .setPlacement(ProtoConversions.toProto(group.placement()))
-            .addHolders(self)
+            .addAllHolders(holders)
             .build();
     return connectToPeer(peer)
         .thenCompose(
