@@ -53,6 +53,8 @@ a rollback all fall back to it. The price is one scan when a server joins or lea
 - A name from a peer marked the group as changed, so that a running check would not remove the unknown peer. Both holders check at once and name each other, so no group was ever resolved.
 - The receiver of a salvaged block makes its second copy, but reported that 250 ms after the sender had reported the end of its repair. It now reports at once.
   The two heartbeats still race, by about one round trip.
+- A decommission named only the leaving server to the two remaining holders. If it was then stopped before its removal, the loss of one holder started no repair until `restart-timeout`.
+  An independent test found that. A pass that makes two copies now names their holders to each other.
 - A draining server counted all admitted pushes as under-replicated. It now counts only single-copy writes.
 
 ## Results
@@ -62,3 +64,16 @@ a rollback all fall back to it. The price is one scan when a server joins or lea
 | | Before | After |
 |---|---|---|
 | `repair_check_ratio` | 160 | 1.0 |
+
+## An independent check
+
+Real processes under a checked load. After each repair that the status reported as finished, every committed block's copies were counted.
+
+| Run | Blocks counted | With one copy or none |
+|---|---|---|
+| 40 random faults on 7 servers in 3 racks | 137,853 | 0 |
+| From 0.2.1: upgrade, rollback, upgrade and finalize among 14 faults, with clients of both versions | 52,733 | 0 |
+| Ten short pauses, cuts and stops, a planned restart of all 5 servers, then the erasure of each in turn | 166,290 | 0 |
+| The same with writers that name no later holder | 175,085 | Those of 16 shuffles after the first erasure, and reads then failed |
+
+The last row is the control. Only faults that raise no repair epoch expose a missing record, because any check restores it.

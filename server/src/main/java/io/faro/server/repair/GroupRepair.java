@@ -76,10 +76,7 @@ final class GroupRepair {
 
   private CompletableFuture<Result> copyGroup(Goal goal) {
     // No map records the loss of a process that has not registered.
-    Holder holder =
-        GroupCopier.newHolder(self)
-            .setUntracked(!registered)
-            .build();
+    Holder holder = GroupCopier.newHolder(self).setUntracked(!registered).build();
     // A last copy cannot be repaired anyway. A failed flush must not wait for a leader, and the
     // start that follows it has every group checked.
     boolean requiresRegistration = !goal.sync() && !flushFailed;
