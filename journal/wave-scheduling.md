@@ -24,6 +24,33 @@ eight waves' starts would slow those. A window by time was not built: it shrinks
 A new leader derives the orders before its first heartbeat, because a response without one ends the successor. A failed
 successor pauses the upgrade without failing its step, since the server never stopped. A rollback goes on without the overlap.
 
+## Each change by itself
+
+```sh
+bin/faro-bench upgrade --servers 10 --buffer-size 128m --read-delay 60s --period 30s --wave-size 1 --seed N
+```
+
+Servers and load shared three cores, which other builds and tests also used and often saturated. The runs did not
+alternate, and there are fewer than three of each. **So the delays show nothing,** except that no target was met here:
+the noise between undisturbed periods ranged from 0.13 to 2.0 s. No job failed or gave a wrong answer.
+
+| Build, each with the changes above it | Seed | Upgrade, s | Added p99, s | Noise, s | Longest read wait, s | Hits (undisturbed) | Disk reads, MB/s |
+|---|---|---|---|---|---|---|---|
+| 0.2.1 | 1 | 176 | 0.63 | 1.70 | 0.79 | 91% (91%) | 0.39 |
+| No wait for standby loads | 1 | 79 | 1.62 | 1.98 | 1.69 | 89% (97%) | 0.51 |
+| | 2 | 103 | 1.85 | 0.46 | 1.42 | 86% (97%) | 0.54 |
+| Standby loads limited to the outage | 1 | 86 | 2.35 | 0.24 | 2.21 | 89% (99%) | 0.42 |
+| | 2 | 94 | 1.80 | 0.21 | 1.20 | 81% (94%) | 0.45 |
+| Process overlap, which loads no standby runs | 1 | 52 | 1.44 | 0.76 | 0 | 98% (97%) | 0.03 |
+| | 2 | 67 | 0.86 | 0.13 | 0 | 90% (93%) | 0.18 |
+
+- Removing the wait halves the duration. Without the overlap it probably costs delay: the p99 is higher here, and doubled in
+  [cache-policy.md](cache-policy.md#each-changes-gain-by-itself). That applies under a supervisor of 0.2.1, or with a restart delay.
+- Limiting the standby loads to the mean reads of three wave durations saves a sixth of the disk reads, and **gains nothing in
+  delay or hits**. Waves of 8 s made the limit about as large as the old early quarter. The limit is unknown, and so absent, in the first wave
+  and under an external lock.
+- The last build also has the other changes of 0.3.0 up to the overlap. Its waves took 2 to 7 s on these cores.
+
 ## Headroom
 
 The old limit, a mean of 90% dirty, was where flow control holds a buffer, so overload never reached it. A lower mean
@@ -31,10 +58,15 @@ would not do: full servers block writers before the others fill, and the mean ca
 must admit a wave at 74%. A wave now waits while over a third of the other servers, and at least two, are over 80% dirty.
 One slow server therefore blocks no upgrade. The rule needs no new report, so it also holds for servers of 0.2.1.
 
+Six servers with 32 MiB buffers and disks of 1 MiB/s got 2.4 MB/s each (`upgrade --mb-per-s-per-server 1.2`, one run of each).
+0.2.1 started its first wave after 6 s. The new rule waited for 157 s, until the load had ended and its backlog had drained.
+`full-buffer` was not rerun.
+
 ## The dry run
 
 It has its own method: a leader of 0.2.1 would ignore a flag, and start the upgrade. Estimates are the mean of the finished
 waves without the first, plus the first wave's dirty bytes over its disk bandwidth. Without any finished wave they assume 3 s.
+On an idle cluster of four servers and three coordinators, the first estimate and the upgrade were both 23 s.
 
 ## Void runs
 
