@@ -59,11 +59,24 @@ a rollback all fall back to it. The price is one scan when a server joins or lea
 
 ## Results
 
-`bin/faro-bench fan-out --servers 200 --parts crash --warm-up 20s`, on shared, busy cores. Both builds have the [repair table](repair-table.md).
+`bin/faro-bench fan-out --servers 200 --parts crash --warm-up 20s`, on shared, saturated cores. All builds have the [repair table](repair-table.md). These are single runs, not alternated.
 
-| | Before | After |
-|---|---|---|
-| `repair_check_ratio` | 160 | 1.0 |
+| | Before | With the peers | Later, with shared connections too |
+|---|---|---|---|
+| Groups of the crashed server, and checks | 8 and 1,281 | 5 and 5 | 4 and 4 |
+| `repair_check_ratio` | 160 | 1.0 | 1.0 |
+| `repaired_bytes_ratio` | 1.07 | 0.99 | 1.00 |
+| `repair_s`, with 10 s until the server counts as dead | 15.8 | 12.5 | 12.5 |
+
+An upgrade of 10 servers already had `max_under_replicated_bytes` of 0 before. The bytes that 400 servers showed without a fault were not reproduced, so no gain is claimed for them.
+
+| Check | Result |
+|---|---|
+| 3,000 simulation seeds, from 700000 and 710000 | No failure |
+| 400 servers: `--fleet-upgrade` with seed 720000, and random faults with 720100 | No failure. Seed 720101, a bad sector, was stopped after 700 s on saturated cores. |
+| `faults --seed 71`, 41 faults | No wrong answer or failed job. **One write waited 5.8 s** after a kill, on saturated cores. |
+| `faults --seed 71 --kinds kill --duration 200s` | **13 delays above the limit**, all in the first of 11 kills, while two simulations started on the same cores |
+| One kill, three alternating runs on the same cores | 17, 1 and 0 such delays before the change; 0, 0 and 0 after it |
 
 ## An independent check
 
@@ -77,3 +90,9 @@ Real processes under a checked load. After each repair that the status reported 
 | The same with writers that name no later holder | 175,085 | Those of 16 shuffles after the first erasure, and reads then failed |
 
 The last row is the control. Only faults that raise no repair epoch expose a missing record, because any check restores it.
+
+## Replaced tests
+
+**The simulation's copy check** failed seed 88 at `1c90b344`. It had read a finished status at 83.73 s. A disk with a bad sector passed its probe and failed again at 84.22 s, and the check
+listed that server at 84.41 s, during the repair that the servers reported from 84.21 to 84.68 s. The block had two copies again at the next listing. A check that fails is now repeated if a repair epoch
+rose during it, at most twice in a run. The repeated check is as strict, but the later event's repair could hide a miss from before it.
