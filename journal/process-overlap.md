@@ -64,6 +64,14 @@ The guess was that compiled request paths would lower the added delay, so the fi
 The noise is as large as the delay in every row, so these runs show no gain in delay, from the overlap or from more rounds. The duration follows the warm-up's CPU time, because all servers
 share the cores. So the shortest was kept; with TLS it takes 5 CPU-s from the start of the JVM, and leaves the process at 190 MB. Hosts with idle cores may prefer a longer one; that was not measured. Nor was a JDK 25 AOT cache, because the start no longer delays a read.
 
+## Faults that random signals and changed configurations found
+
+- **Two servers shared a port.** Linux remembers that a port was bound with `SO_REUSEPORT`, and accepts a later bind with it although the listener has turned it off.
+  A successor whose `listen-address` changed after the preflight check therefore listened on another server's port, and took part of its connections.
+  `RELEASED` now names the predecessor's addresses. A successor with other addresses exits, and the next process binds without the option.
+- **A paused supervisor killed the node.** After SIGCONT it read the request that the new node had made for its own successor before it saw the predecessor's exit,
+  and ended the successor of the earlier request, which was that node. It now leaves a successor alone from `LISTENING` on.
+
 ## Checks
 
 - `HandoverIT`, on real processes: SIGKILL of the predecessor, the successor or the supervisor at each of four steps, in upgrades and rollbacks of the only copy.

@@ -20,6 +20,10 @@ import io.faro.core.Version;
 import io.faro.transport.proto.ServerStatus;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.StandardSocketOptions;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -129,6 +133,29 @@ class HandoverIT {
 
     awaitVersion(NEW);
     assertThat(Files.readString(getLogFile())).doesNotContain("as successor");
+    verifyShuffles();
+  }
+
+  /** Linux keeps a port open to {@code SO_REUSEPORT} after its server has turned the option off. */
+  @Test
+  void aSuccessorDoesNotShareThePortOfAnotherServer() throws Exception {
+    try (ServerSocket otherServer = new ServerSocket()) {
+      otherServer.setOption(StandardSocketOptions.SO_REUSEPORT, true);
+      otherServer.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      String address = "127.0.0.1:" + otherServer.getLocalPort();
+      long predecessor = findNodePid().orElseThrow();
+      runAdmin(cluster, "upgrade start").assertSuccess();
+      await().until(() -> PidFile.findOwner(files.getSuccessorPidFile()).isPresent());
+      sendSignal("STOP", predecessor);
+      server.setOption("listen-address", address);
+      sendSignal("CONT", predecessor);
+
+      await().until(() -> Files.readString(getLogFile()).contains(" on " + address));
+
+      assertThat(Files.readString(getLogFile())).contains("cannot listen on " + address);
+      server.setOption("listen-address", server.getAddress().toString());
+    }
+    awaitVersion(OLD);
     verifyShuffles();
   }
 

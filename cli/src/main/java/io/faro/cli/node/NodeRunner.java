@@ -91,6 +91,10 @@ public final class NodeRunner implements NodeLifecycle {
         PidFile.acquireUntilExit(state.getNodePidFile());
       }
       Configuration configuration = configurations.get();
+      if (takeover != null && !takeover.hasPredecessorAddresses(configuration)) {
+        LOG.info("listen-address or http-address has changed, so the server restarts with a gap");
+        return EXIT_STOPPED;
+      }
       return node.applyAsInt(
           configuration,
           new NodeRunner(state, takeover, kind, entries, configuration, configurationFile));
@@ -115,7 +119,9 @@ public final class NodeRunner implements NodeLifecycle {
   public Optional<Successor> findSuccessor() {
     return state == null || System.getenv(HandoverFiles.SUPPORT_VARIABLE) == null
         ? Optional.empty()
-        : Optional.of(new SupervisedSuccessor(new HandoverFiles(state)));
+        : Optional.of(
+            new SupervisedSuccessor(
+                new HandoverFiles(state), Takeover.formatListenAddresses(startConfiguration)));
   }
 
   @Override

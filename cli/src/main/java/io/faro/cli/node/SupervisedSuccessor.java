@@ -21,12 +21,14 @@ final class SupervisedSuccessor implements Successor {
   private static final Duration SUPERVISOR_TIMEOUT = Duration.ofSeconds(10);
 
   private final HandoverFiles files;
+  private final String listenAddresses;
   private String id = "";
   private String targetVersion = "";
   private long startNanos;
 
-  SupervisedSuccessor(HandoverFiles files) {
+  SupervisedSuccessor(HandoverFiles files, String listenAddresses) {
     this.files = files;
+    this.listenAddresses = listenAddresses;
   }
 
   @Override
@@ -70,6 +72,6 @@ final class SupervisedSuccessor implements Successor {
       files.state().write(TARGET_VERSION, targetVersion);
     }
     files.state().delete(READY_VERSION);
-    files.write(PREDECESSOR, id, Step.RELEASED, "");
+    files.write(PREDECESSOR, id, Step.RELEASED, listenAddresses);
   }
 }

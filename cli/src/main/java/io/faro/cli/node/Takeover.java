@@ -10,6 +10,7 @@ import io.faro.core.NodeLifecycle;
 import io.faro.core.Predecessor;
 import io.faro.core.config.Configuration;
 import io.faro.core.runtime.Futures;
+import io.faro.server.ServerOptions;
 import io.faro.server.ServerProcess;
 import java.io.IOException;
 import java.time.Duration;
@@ -57,6 +58,23 @@ final class Takeover implements Predecessor {
       }
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
+  }
+
+  /** Returns the addresses on which a server with {@code configuration} listens. */
+  static String formatListenAddresses(Configuration configuration) {
+    return configuration.get(ServerOptions.LISTEN_ADDRESS)
+        + configuration.find(ServerOptions.HTTP_ADDRESS).map(address -> " " + address).orElse("");
+  }
+
+  /**
+   * Returns whether {@code configuration} has the predecessor's addresses. A successor binds with
+   * {@code SO_REUSEPORT}, so at any other address it could share the port of another server.
+   */
+  boolean hasPredecessorAddresses(Configuration configuration) throws IOException {
+    return files
+        .read(PREDECESSOR, id)
+        .filter(release -> release.detail().equals(formatListenAddresses(configuration)))
+        .isPresent();
   }
 
   @Override

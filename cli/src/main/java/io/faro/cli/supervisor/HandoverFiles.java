@@ -41,7 +41,10 @@ public record HandoverFiles(StateDirectory state) {
     STARTED,
     /** By the successor, after its warm-up. */
     READY,
-    /** By the predecessor, which will exit and writes nothing more to its data directories. */
+    /**
+     * By the predecessor, which will exit and writes nothing more to its data directories. The
+     * detail is its {@code listen-address} and any {@code http-address}, separated by a space.
+     */
     RELEASED,
     /** By the successor. */
     LISTENING,

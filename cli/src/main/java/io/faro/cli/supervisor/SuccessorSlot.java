@@ -43,6 +43,10 @@ final class SuccessorSlot {
    */
   void update(boolean permitted) throws IOException {
     Message request = files.read(PREDECESSOR).orElse(null);
+    if (hasSuccessorListened()) {
+      // It may already be the node, and the author of the request.
+      return;
+    }
     if (request == null || !request.id().equals(id)) {
       killProcess();
       if (request != null && request.step() == Step.REQUESTED) {
@@ -60,9 +64,12 @@ final class SuccessorSlot {
 
   /** Returns whether the node has given up its data directories, and so has stopped as planned. */
   boolean isReleased() throws IOException {
-    return files.hasStep(PREDECESSOR, id, Step.RELEASED)
-        // A successor that already runs as the node may have requested its own successor.
-        || files.hasStep(HandoverFiles.Writer.SUCCESSOR, id, Step.LISTENING);
+    return files.hasStep(PREDECESSOR, id, Step.RELEASED) || hasSuccessorListened();
+  }
+
+  /** The successor's file keeps this step when, as the node, it requests its own successor. */
+  private boolean hasSuccessorListened() throws IOException {
+    return files.hasStep(HandoverFiles.Writer.SUCCESSOR, id, Step.LISTENING);
   }
 
   /** Empties the slot after the node has released the ownership and exited. */
