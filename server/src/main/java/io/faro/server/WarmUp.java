@@ -22,6 +22,7 @@ import io.faro.transport.net.NettyNetwork;
 import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import io.faro.transport.proto.CachedGroup;
+import io.faro.transport.proto.CreditRequest;
 import io.faro.transport.proto.Empty;
 import io.faro.transport.proto.FetchRangesRequest;
 import io.faro.transport.proto.LocateRequest;
@@ -67,6 +68,8 @@ final class WarmUp {
   private static final int ROUND_COUNT = 2;
 
   private static final int PAYLOAD_BYTES = 1 << 10;
+  private static final int BLOCK_BYTES = BlockFormat.HEADER_BYTES + PAYLOAD_BYTES;
+  private static final int MAX_CREDIT_REQUESTS = 5;
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** More rounds cost seconds of CPU time, and gained nothing (journal/process-overlap.md). */
@@ -127,7 +130,8 @@ final class WarmUp {
       WarmUp client = connector.get();
       for (int round = 0; round < SCRATCH_ROUNDS_PER_CONNECTION; round++) {
         client.call(Methods.GET_PHASE, Empty.getDefaultInstance(), Unpooled.EMPTY_BUFFER);
-        client.pushBlocks((long) index * SCRATCH_ROUNDS_PER_CONNECTION + round);
+        client.pushBlocks(
+            (long) index * SCRATCH_ROUNDS_PER_CONNECTION + round, client.acquireCredit());
         client.readPartition(round);
       }
       client.requestStandby();
@@ -152,7 +156,7 @@ final class WarmUp {
   private void sendRequests(BlockStore store) {
     try {
       for (int attemptId = 0; attemptId < ROUND_COUNT; attemptId++) {
-        pushBlocks(attemptId);
+        pushBlocks(attemptId, /* creditId= */ 0);
         readPartition(attemptId);
       }
       requestStandby();
@@ -161,12 +165,25 @@ final class WarmUp {
     }
   }
 
-  private void pushBlocks(long attemptId) {
-    int blockBytes = BlockFormat.HEADER_BYTES + PAYLOAD_BYTES;
-    ByteBuffer blocks = ByteBuffer.allocate(PARTITION_COUNT * blockBytes);
+  /** Waits for space for one push, because flushes may lag. Returns 0 if none became free. */
+  private long acquireCredit() {
+    CreditRequest request =
+        CreditRequest.newBuilder()
+            .setApplicationId(SHUFFLE.applicationId())
+            .setByteCount(PARTITION_COUNT * BLOCK_BYTES)
+            .build();
+    long creditId = 0;
+    for (int count = 0; count < MAX_CREDIT_REQUESTS && creditId == 0; count++) {
+      creditId = call(Methods.ACQUIRE_CREDIT, request, Unpooled.EMPTY_BUFFER).getCreditId();
+    }
+    return creditId;
+  }
+
+  private void pushBlocks(long attemptId, long creditId) {
+    ByteBuffer blocks = ByteBuffer.allocate(PARTITION_COUNT * BLOCK_BYTES);
     BlockFormat.Checksummer checksummer = new BlockFormat.Checksummer(SHUFFLE, blocks);
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      int offset = partition * blockBytes;
+      int offset = partition * BLOCK_BYTES;
       BlockFormat.writeHeader(blocks, offset, attemptId, partition, 0, PAYLOAD_BYTES, true);
       checksummer.seal(offset);
     }
@@ -175,7 +192,11 @@ final class WarmUp {
             .setPlacement(ProtoConversions.toProto(PLACEMENT))
             .setByteCount(blocks.capacity());
     PushRequest request =
-        PushRequest.newBuilder().setApplicationId(SHUFFLE.applicationId()).addSlices(slice).build();
+        PushRequest.newBuilder()
+            .setApplicationId(SHUFFLE.applicationId())
+            .setCreditId(creditId)
+            .addSlices(slice)
+            .build();
     call(Methods.PUSH, request, Unpooled.wrappedBuffer(blocks));
   }
 
@@ -199,7 +220,7 @@ final class WarmUp {
             .setShuffleId(SHUFFLE.shuffleId())
             .addAllPartitionRanges(List.of(partition, partition + 1))
             .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()))
-            .setMaxInlineBytes(BlockFormat.HEADER_BYTES + PAYLOAD_BYTES)
+            .setMaxInlineBytes(BLOCK_BYTES)
             .setMaxRangeBytes(4 * PAYLOAD_BYTES);
     call(Methods.LOCATE, locateRequest.clone().setMemoryOnly(true).build(), Unpooled.EMPTY_BUFFER);
     ByteString ranges =
