@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaintenanceLocksTest {
   private final FakeCluster cluster = new FakeCluster(21);
@@ -94,6 +95,20 @@ class MaintenanceLocksTest {
     } else {
       assertThat(release("s1").getReleased()).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a known issue; see journal/maintenance-proof.md",
+      withExceptions = AssertionError.class)
+  void aCrashUnderTheLockDoesNotCountAsTheHostsReboot() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.crash();
+    server.start();
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).isEmpty();
   }
 
   @Test
