@@ -53,9 +53,51 @@ Each change went to every connection: 10 million messages at the target size.
 | Only in responses | Rejected on paper. A client with idle connections is the one that needs the list, and would learn it only after it has sent to a silent server. |
 | Each client subscribes at three servers of distinct domains and racks | Built: 30,000 messages. `SilentServerTest` passes unchanged. Clients of 0.2.1 still get every change. |
 
+## Measurements
+
+"Before" is `3ad5bdb2`, which already has subsets and peer records. "After" is `0b04427c`.
+
+`fan-out --servers 200 --parts STALL --warm-up 15s --period 20s --stall 30s`, on shared cores of an overloaded machine. Each pair ran at the same time. No job failed.
+
+| Pair | Client | Sockets: undisturbed; at most | Client CPU, s/GB | Longest delay in the stall | Recovery |
+|---|---|---|---|---|---|
+| 1 | Before | 1,768; 2,898 | 25 | 29 s | 1.9 s |
+| 1 | After | 236; 236 | 23 | 25 s | 0 s |
+| 2 | After, without shared connections | 1,675; 2,955 | 30 | 17 s | 0 s |
+| 2 | After, with the real clock | 202; 202 | 26 | 9 s | 0 s |
+| 3 | After | 202; 233 | 31 | 27 s | **None within the run** |
+| 3 | After, with the real clock | 202; 204 | 35 | 69 s | **None within the run** |
+
+- The whole gain in sockets comes from sharing. Two runs still missed the target of 220; what opened the further sockets was not traced.
+- **These runs show no gain of the clock,** and no loss: the machine's other load decided the times. Its effect is shown only in simulated time, by `StarvedClientTest`.
+- The budget was not measured by itself here. `SpareSearchTest.reconnectsToASilentFleetOnlyAsOftenAsTheBudgetAllows` fails without it.
+- With subsets, the earlier client did not collapse at this size either.
+
+On a machine of its own, with 1,000 servers and a period of 12 s, three alternating runs had at most 579 to 615 sockets before the stall, against 987 and 1,147; the third earlier run did not get that far.
+**All six runs were cut off after 160 s, before the stall's result, so recovery at 1,000 servers is unmeasured.** The host withheld CPU time in all but the last pair, in which `throughput` ran beside them on 10 cores:
+
+| One run each | Before | After |
+|---|---|---|
+| `fan-out`: client CPU, s/GB | 18.4 | 18.5 |
+| `large` with 2 GB: job time; client CPU, s/GB | 1.22 s; 2.07 | 1.25 s; 2.15 |
+| `tiny`: job time; client CPU, s/GB | 1.84 s; 5.94 | 1.80 s; 5.91 |
+
+One pair cannot tell whether the 3% of `large` are real.
+
+## Checks
+
+The simulation had no violation in 150 seeds from 34200000, or with `--servers 400 --fleet-upgrade --seed 34300000`. Nor had it, before the merge with the peer records, in 150 from 34000000 and 200 from 34100000 with `--faults rack-power-loss`.
+
+Two checks on real processes failed on time limits, at a load average of 100 to 150 on 32 cores. **Neither was traced or repeated.** Both had no wrong answer and no failed job.
+
+- `faults --seed 34102`: one write waited 6.1 s during `replaced_disk`, among 41 faults.
+- `.ci/check-compatibility`: the upgrade, the rollback and `finalize` succeeded. The two loads that started last had writes over 5 s in their first seconds: seven with the client of 0.2.1, and one with the new client.
+
 ## What stayed
 
 The queue for sockets stays, for clusters before `finalize` and for limits below the number of servers. Writers and readers no longer steer it: a link that waits for a socket counts as connecting.
+
+A driver still keeps a cluster map for each application, and opens a connection for each registration.
 
 ## A test that had passed by luck
 
