@@ -94,5 +94,5 @@ The last row is the control. Only faults that raise no repair epoch expose a mis
 ## Replaced tests
 
 **The simulation's copy check** failed seed 88 at `1c90b344`. It had read a finished status at 83.73 s. A disk with a bad sector passed its probe and failed again at 84.22 s, and the check
-listed that server at 84.41 s, during the repair that the servers reported from 84.21 to 84.68 s. The block had two copies again at the next listing. A check that fails is now repeated if a repair epoch
-rose during it, at most twice in a run. The repeated check is as strict, but the later event's repair could hide a miss from before it.
+listed that server at 84.41 s, during the repair that the servers reported from 84.21 to 84.68 s. The block had two copies again at the next listing. The first fix repeated a failed check if a repair epoch
+rose during it. That hid a missed repair, so [its review](changed-copy-check.md) replaced it.

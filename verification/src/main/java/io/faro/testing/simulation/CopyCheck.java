@@ -32,6 +32,9 @@ final class CopyCheck {
   private final List<Shuffle> shuffles;
   private final Map<String, Set<Block>> blocksByServerName = new LinkedHashMap<>();
 
+  /** The blocks of {@link #takeSnapshots} that no later index of the same server has listed. */
+  private final Map<String, Set<Block>> snapshotsByServerName = new LinkedHashMap<>();
+
   CopyCheck(SimulatedCluster cluster, List<Shuffle> shuffles) {
     this.cluster = cluster;
     this.shuffles = shuffles;
@@ -47,19 +50,39 @@ final class CopyCheck {
             server.getBadSector().isActive()
                 ? cluster.filterReadable(server, shuffle.key, listed)
                 : listed;
-        for (int index = 0; index < page.size(); index++) {
-          if (shuffle.attemptIds.contains(page.getAttemptId(index))) {
-            blocks.add(
-                new Block(
-                    shuffle,
-                    page.getAttemptId(index),
-                    page.getPartition(index),
-                    page.getSequence(index)));
-          }
-        }
+        blocks.addAll(toBlocks(shuffle, page));
+        // The fetch has decided on these blocks, so the snapshot must not count for them.
+        snapshotsByServerName
+            .getOrDefault(server.getName(), new LinkedHashSet<>())
+            .removeAll(toBlocks(shuffle, listed));
       }
     }
     blocksByServerName.put(server.getName(), blocks);
+  }
+
+  /**
+   * Records the index of each server with a bad sector. Its disk can pass a probe, take flushes and
+   * fail again during {@link #verify}, which {@code statuses} cannot account for. Returns false if
+   * such a server's repair epoch has already risen, so that {@code statuses} are outdated.
+   */
+  boolean takeSnapshots(List<ServerStatus> statuses) {
+    snapshotsByServerName.clear();
+    for (ServerStatus status : statuses) {
+      SimulatedServer server = cluster.getServer(status.getName());
+      if (status.getLive() && server.getBadSector().isActive()) {
+        Set<Block> blocks = new LinkedHashSet<>();
+        for (Shuffle shuffle : shuffles) {
+          cluster
+              .listBlocks(server, shuffle.key, shuffle.partitionCount)
+              .forEach(page -> blocks.addAll(toBlocks(shuffle, page)));
+        }
+        if (hasRepairEpochRisen(status)) {
+          return false;
+        }
+        snapshotsByServerName.put(status.getName(), blocks);
+      }
+    }
+    return true;
   }
 
   /**
@@ -71,17 +94,24 @@ final class CopyCheck {
         statuses.stream()
             .filter(status -> status.getStatus() != MemberStatus.MEMBER_STATUS_DEAD)
             .toList();
-    Map<Block, List<ServerStatus>> holdersByBlock = new LinkedHashMap<>();
     for (ServerStatus status : servers) {
       if (status.getLive()) {
         listBlocks(cluster.getServer(status.getName()));
       }
-      blocksByServerName
-          .getOrDefault(status.getName(), Set.of())
-          .forEach(
-              block -> holdersByBlock.computeIfAbsent(block, key -> new ArrayList<>()).add(status));
     }
     cluster.scheduler.runFor(MAX_JOB_END_DELAY);
+    Map<Block, List<ServerStatus>> holdersByBlock = new LinkedHashMap<>();
+    for (ServerStatus status : servers) {
+      Set<Block> blocks =
+          new LinkedHashSet<>(blocksByServerName.getOrDefault(status.getName(), Set.of()));
+      Set<Block> lostBlocks = snapshotsByServerName.getOrDefault(status.getName(), Set.of());
+      if (!lostBlocks.isEmpty() && hasRepairEpochRisen(status)) {
+        // The server had these copies at the time of the status, and has reported a loss since.
+        blocks.addAll(lostBlocks);
+      }
+      blocks.forEach(
+          block -> holdersByBlock.computeIfAbsent(block, key -> new ArrayList<>()).add(status));
+    }
     holdersByBlock.keySet().removeIf(block -> !block.shuffle.isInUse.getAsBoolean());
     BiPredicate<ServerStatus, ServerStatus> areSeparated =
         hasPair(servers, CopyCheck::differInDomainAndRack)
@@ -101,6 +131,26 @@ final class CopyCheck {
           }
         });
     return holdersByBlock.size();
+  }
+
+  private boolean hasRepairEpochRisen(ServerStatus status) {
+    return cluster.getStatus(cluster.getServer(status.getName())).getRepairEpoch()
+        > status.getRepairEpoch();
+  }
+
+  private static Set<Block> toBlocks(Shuffle shuffle, BlockIndex page) {
+    Set<Block> blocks = new LinkedHashSet<>();
+    for (int index = 0; index < page.size(); index++) {
+      if (shuffle.attemptIds.contains(page.getAttemptId(index))) {
+        blocks.add(
+            new Block(
+                shuffle,
+                page.getAttemptId(index),
+                page.getPartition(index),
+                page.getSequence(index)));
+      }
+    }
+    return blocks;
   }
 
   private static boolean hasPair(

@@ -12,12 +12,9 @@ final class RepairMonitor {
   /** Two heartbeats, so that the status accounts for the attempts that the check covers. */
   private static final Duration REPORT_DELAY = Duration.ofMillis(2500);
 
-  private static final int MAX_REPEATED_CHECKS = 2;
-
   private final SimulatedCluster cluster;
   private final Supplier<List<CopyCheck.Shuffle>> shuffles;
   private long checkedBlockCount;
-  private int repeatedCheckCount;
 
   RepairMonitor(SimulatedCluster cluster, Supplier<List<CopyCheck.Shuffle>> shuffles) {
     this.cluster = cluster;
@@ -40,9 +37,14 @@ final class RepairMonitor {
           cluster.scheduler.runFor(REPORT_DELAY);
           List<ServerStatus> statuses = cluster.listServerStatuses();
           String problem = cluster.findHealthProblem(statuses);
-          return problem.isEmpty() && !tryVerify(check, statuses)
-              ? "a server lost blocks during the check"
-              : problem;
+          if (!problem.isEmpty()) {
+            return problem;
+          }
+          if (!check.takeSnapshots(statuses)) {
+            return "a repair epoch has risen since the status";
+          }
+          checkedBlockCount += check.verify(statuses);
+          return "";
         });
   }
 
@@ -73,33 +75,10 @@ final class RepairMonitor {
     while (cluster.scheduler.getNanoTime() < deadlineNanos) {
       cluster.scheduler.runFor(REPORT_DELAY);
       List<ServerStatus> statuses = cluster.listServerStatuses();
-      if (statuses.stream().allMatch(isSettled)) {
-        if (tryVerify(check, statuses)) {
-          return;
-        }
-        deadlineNanos = cluster.scheduler.getNanoTime() + timeout.toNanos();
+      if (statuses.stream().allMatch(isSettled) && check.takeSnapshots(statuses)) {
+        checkedBlockCount += check.verify(statuses);
+        return;
       }
     }
-  }
-
-  /**
-   * Returns false if the check must be repeated. Its listings take seconds, and {@code statuses}
-   * say nothing about a loss in that time, such as a disk that fails again after its probe.
-   */
-  private boolean tryVerify(CopyCheck check, List<ServerStatus> statuses) {
-    try {
-      checkedBlockCount += check.verify(statuses);
-      return true;
-    } catch (SimulationFailure e) {
-      if (findMaxRepairEpoch(cluster.listServerStatuses()) == findMaxRepairEpoch(statuses)
-          || ++repeatedCheckCount > MAX_REPEATED_CHECKS) {
-        throw e;
-      }
-      return false;
-    }
-  }
-
-  private static long findMaxRepairEpoch(List<ServerStatus> statuses) {
-    return statuses.stream().mapToLong(ServerStatus::getRepairEpoch).max().orElse(0);
   }
 }
