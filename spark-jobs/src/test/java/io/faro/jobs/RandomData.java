@@ -101,7 +101,7 @@ final class RandomData {
   }
 
   static void assertFailsAsNondeterministic(ThrowingCallable job) {
-    assertThatThrownBy(job).hasStackTraceContaining("is nondeterministic");
+    assertThatThrownBy(job).hasMessageContaining("is nondeterministic");
   }
 
   static void assertAllIds(List<Integer> ids) {
