@@ -96,3 +96,13 @@ The 109,340 recorded jobs, nearly all Spark's, had no wrong answer, failure or r
 The recorded Java load had **four violations of the 5 s limits,** of up to 8.3 s. All were in the same 9 s, four minutes before the upgrade, when every server still ran 0.2.1. Their cause was not traced.
 
 The three runs took 416 core-hours. About 30 of them went to copying the whole bundle again after a change to one script in it.
+
+## Questions for the repeats
+
+Two of the three runs were spoilt by too few load machines, and the number and order of the waves have changed since. One machine has one server in each wave, so it cannot answer these:
+
+1. At the peak load, the wide job included, and with no load machine saturated, do 400 servers meet 120 s and the delay targets?
+2. Does the upgrade from 0.2.1 keep every answer right at the full load, and do the four violations recur?
+3. Do 1,000 servers, 20 at a time, hold the load and finish in 300 s?
+
+The first needs 384 cores, the second 64 more for the Java processes, and the third about 920. The faults are not repeated on a fleet, because one machine reproduces the delay after a rack's loss.
