@@ -34,3 +34,22 @@ allocation of direct memory 6% and checksums 4%. `small` took 16.5 ms at the med
 ## Left
 
 - On `tiny`, thread wake-ups between task, loop and I/O threads are about 15% of the samples.
+
+## Memory and coordinator calls in 0.3.0
+
+| Use | Bound |
+|---|---|
+| Map attempt, off-heap | About `write.buffer-size`, if the caller stops while `isWritable` is false. `flush` frees all of it |
+| All attempts of a client, off-heap | `write.total-buffer-size`. When they exceed it, each continues with an equal share of it, and at least 1 MiB. An attempt gives memory back at its next write. |
+| Map attempt, heap | 15 bytes per partition |
+| Read, off-heap | About `read.buffer-size`, if the caller closes each batch before it asks for the next |
+| All reads of a client, off-heap | `read.total-buffer-size`. When it is used up, reads stop prefetching, and each caller that waits gets a batch beyond it: 128 KiB at first, and doubling to 1 MiB |
+| Read-ahead of a client, heap | Up to 32 ranges of 512 KiB, for up to 2 s |
+| Read, heap | About 70 bytes per stream and 20 per MiB, and none after the read has ended |
+| Idle buffers, off-heap | Those that were used in the last 20 s, or half of `write.total-buffer-size`, up to 64 MiB. They are freed before an allocation fails, and at `close`. |
+
+A `CommitRegistry` needs 150 bytes for each map, and 4 for each of its empty or of its nonempty partitions, whichever are fewer; at most one bit for each partition. Writers cut blocks at 128 KiB, and send at most 2 MiB in a push.
+
+Registration, lease renewal, deletion and `end` reach a coordinator. Registering a shuffle, writing and
+reading do not, except that a client fetches the cluster map from the handle's coordinators when no server
+answers at its known address, or when a request has waited 5 s and the servers have only a stale map. One client may use several clusters.

@@ -63,3 +63,15 @@ zstd, in CPU ns per byte to compress and decompress synthetic rows, one run:
 | 16 KiB | 7.4 | 6.0 | 4.6 |
 | 128 KiB | 4.7 | 5.3 | 5.1 |
 
+
+## The rules in 0.3.0
+
+| Registered with | Groups |
+|---|---|
+| `new ShuffleSpec(...)`, with `estimatedBytes` | One for each 8 MiB, at most one per partition and three per server |
+| `ShuffleSpec.ofMapCount(...)` | Each attempt selects a plan by the size that it passes to `MapWriter.expectBytes`, 16 MiB by default. It adds servers while groups stay above 1 MiB and pushes above 32 KiB, or while groups exceed 256 MiB. It gives a server several groups while pushes stay above 256 KiB. |
+
+In a fleet of over 40 servers, a shuffle has over 40 groups only while each keeps a server's disks busy for about 0.2 s, or has about 256 MiB.
+An application places its groups on its own 40 servers, and on one more for each group and for each 4 s of a server's disk bandwidth that it stores.
+
+A handle has under 80 KB at 1,000 servers.

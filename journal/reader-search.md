@@ -42,3 +42,30 @@ blocks had just moved there, the read reported a loss. An independent review fou
 
 The same review found one case that remains, and was not reproduced. A connection is closed to free a socket, and cannot be reopened for another reason. That server's
 earlier answer then counts, as it does for any server that is down.
+
+## The rules in 0.3.0
+
+A read first locates all its blocks. It then fetches them in order, in batches of up to 4 MiB, and prefetches four batches. Each server returns
+up to 1 MiB of blocks with the locations, so a small read from memory takes one round trip.
+
+While a client's reads are single partitions of up to 4 KiB that lie close together, it reads ahead: one request fetches a range of 128 partitions.
+Clients that interleave their partitions each transfer the whole range.
+
+The reader prefers blocks that are in a server's memory. It reads the others from the replica with the shortest disk queue, preferably one that is not draining.
+It avoids, and leaves during a read, a replica whose disks have delivered under a third of the other's rate in the last 30 s.
+If a request takes three times the median latency, and at least 0.5 s, it sends a duplicate to another replica and cancels the slower of the two.
+
+A request stays pending while its server reports that the queue advances, or a response is arriving. After `request-timeout` without either, it is retried.
+A wait counts towards `read.timeout` once a needed block has no location on an available server. Of the time in an advancing queue of a server that holds
+the block, only the first 5 s count. A pause of the client's process does not count.
+
+| Event | The reader |
+|---|---|
+| A server is down | Resumes at another replica, at the block boundary |
+| A disk fails, or a read of it stalls for 2 s | Reads another replica, or waits for the disk if it has the only copy |
+| A block fails its checksum | Reports it and reads another copy, or retries the only one |
+| No server that the writers used is available | Searches the candidates to which [repair](../docs/server.md#repair-and-decommission) copies, and one more every 10 s. It searches all servers in the last tenth of `read.timeout`, and after 10 s if a holder has lost blocks or was removed. |
+| Every server has answered, and a block is still missing | Reports a loss once a leader has confirmed the members, and repair cannot have moved the block past the search. That takes two passes in which no server was down, or one in which none has lost a block, which may span an upgrade's waves. |
+
+`findMissingAttempts` always waits for the answers of the available servers, each until its request fails. It also needs a current cluster map. Without a leader, that request takes 5 s with three coordinators
+and 8 s with five: it runs during a timeout of at least that length, and after a shorter one.

@@ -60,3 +60,17 @@ The run that was stopped after 80 s did the same. Neither it nor the one with 5 
 
 - Without a leader there is no new list, and each client waits for its own timeout. The simulated rack never contains a coordinator.
 - With two racks, a client that has been idle rechecks the failed rack's primaries for 0.5 s before it writes a single copy.
+
+## The thresholds in 0.3.0
+
+While a request is pending, the client pings a server that has not answered for 250 ms. The server is down when its connection fails or is silent
+for 1.5 s, and the client then reconnects every 250 ms while a request needs it. A quiet server is also down when the coordinator has had no heartbeat from it
+for 2.5 s, until it answers. Three servers relay that list to each client, so the clients of a job do not each wait for a timeout.
+
+While every answer takes 0.5 s longer than its server's lowest round trip, as behind a saturated link, these timeouts and the [limits of a push](../docs/java-client.md#how-a-write-selects-servers) grow by four times that delay, up to 10 s.
+The first timely answer ends that.
+
+Time in which the client's own event loop is behind does not count, so a client that is paused or short of CPU takes no server for slow.
+
+Duplicate requests, connection attempts and wider searches share one **recovery budget**, which successful requests refill by 1/32 of their bytes.
+Recovery that helps is refunded. While the budget is empty, the client sends no duplicates, widens no search early, and reconnects every 10 s.
