@@ -1,6 +1,6 @@
 # Returned runs looked like a known bad sector
 
-**Found by** a model, by reading the code: when the current disk [replaces a snapshot](bug-disk-snapshot.md), its runs keep the mark of a read error.
+**Found by** a model, by reading the code: when the current disk [replaces a snapshot](bug-snapshot-under-running-server.md), its runs keep the mark of a read error.
 
 **What is safe.** Such a run is read, moved by a drain, and copied by a repair or decommission. It only does not count as a copy, so the peers keep a further one.
 Clearing the mark would be wrong: the run may have had a bad sector before the snapshot was mounted.

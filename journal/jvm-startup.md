@@ -108,3 +108,9 @@ path on the same cores, and the load generator's waiting readers use 0.85 cores.
 
 The higher thresholds are not the default. Each ran once, neither met the target, and their cost for the first requests after a restart and for the
 TLS warm-up was not measured.
+
+## The archives in 0.3.0
+
+The supervisor keeps a JVM class data archive, of about 25 MB, for the running version and the two newest installed ones in `class-archives` of its state directory. It writes one when a version, a jar or the JDK changes. That takes about 5 CPU-seconds at low priority, and runs none of the version's code. A JVM ignores an outdated archive, and the supervisor deletes its archives when a node fails to start.
+
+Any class sharing option in `FARO_JAVA_OPTS` turns the archives off.

@@ -37,3 +37,8 @@ Replacing pooled connections at `activate` would leave a window when `remove` fo
 ## Limit
 
 `faro app list` shows the driver's key. A Java engine that neither sets a `TokenSource` nor sends new handles has executors with the old one, which the list does not reveal.
+
+## Details in 0.3.0
+
+`faro app list` shows the new key up to 10 s after the driver has the new credential. A client other than the driver's applies the newest token that it has seen to all handles of that application, and forgets it after two idle minutes.
+The driver of a `(recovered)` application whose token is refused registers again, and recomputes its shuffles.

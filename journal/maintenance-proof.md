@@ -29,3 +29,13 @@ The supervisor knows: it marks a process that follows the crash of one that was 
 - `nextRunDoesNotWaitForAReadOfItsOwnStoppedServer` sets `accept_stopped`, as `run` does.
 - `MaintenanceIT` requires the refusal and `--force` where it accepted a warning, and matches two new messages.
 - `aCrashUnderTheLockDoesNotCountAsTheHostsReboot`, an expected failure, now sends the supervisor's mark, and also requires the next start to count. Without the mark it remains as `aCrashWithoutASupervisorDoesNotCountAsTheHostsReboot`.
+
+## The exit codes in 0.3.0
+
+| Command | Returns with code 0 when | Exits with code 1 if |
+|---|---|---|
+| `acquire` | The server's running process has flushed. Repeating the command renews the lock. | The server is dead. Or it has stopped or restarted under the lock, which is renewed nevertheless. |
+| `release` | The server serves and has passed the probe. One that still runs returns to service, which cancels the maintenance. | The time to live ends first, and repair starts. Or a disk that worked before the lock is failed, hung or missing, or all were erased while an application has `disk` durability; this also holds after the lock has ended. `--force` ends the lock unchecked. |
+| `release --after-restart` | The same, for a later process than the locked one. One that the supervisor starts after a crash does not count, and drains too. | The lock ends before the command has seen a restart. |
+
+`faro maintenance run` stops at the first failure and leaves that wave's lock. A repetition starts with that wave, and restarts all named servers again. A server that is stopped at that time is passed to the executable twice, because its next start may be older than the first call. Other commands wait for the lock of a run that is running or was interrupted, until `faro maintenance release`. The executable gets SIGTERM after both `--ttl` and `--timeout`.

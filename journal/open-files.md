@@ -68,3 +68,13 @@ It had collapsed in two of nine earlier runs, so three do not show that it is fi
 
 The change made `FileDescriptorExhaustionIT` fail its own precondition in 15 of 32 runs: the read finished while all descriptors should have been taken, because the writing
 client in the same process had idle connections to reclaim. That client is now closed before the read, with the same checks and limits, and 32 of 32 runs pass.
+
+## Which connections a client closes in 0.3.0
+
+A connection is idle if it has no pending request, and no unsaved write or open read depends on it. If none is idle for 250 ms, the client also closes
+connections of the applications that wait, and repeats their requests. A `replicated` write needs two sockets.
+Meanwhile, drivers connect to a coordinator only for each lease renewal, and those connections go first.
+A client closes only its own connections. Those of another `FaroClient` in the process stay open until
+that client also fails to create a socket, or for 60 s after their last request.
+
+A server probes a disk on which it could not open a file every 10 s.

@@ -24,3 +24,9 @@ The limit is therefore twice the quota. Twice the default quota would be every d
 **Replaced tests.** `ByteOriginsTest` and 25 tests of `ApplicationsTest` gave the leader sequences of pushed, copied and recovered bytes, and checked what it inferred. Those fields and the inference are gone.
 What they protected, that the usage equals the written bytes through faults, deletions and elections, is what `RepairQuotaTest` checks on the real servers and client.
 New tests cover both limits, a dead server's return, and a returning server's deleted shuffles.
+
+## The limit on the servers in 0.3.0
+
+`application-quota` defaults to half of the fleet's disk space, which includes dead servers and failed disks until they are removed or drained. An [object store](../docs/object-store.md#operation) raises it.
+
+Servers also store running attempts and surplus copies. Those that are running may store twice a quota, or 1.5 times that default. Only this limit applies to a driver that reports nothing: one of 0.2.1, or a Java engine that does not call [`recordCommit`](../docs/java-client.md).

@@ -24,3 +24,8 @@ The plugin only supplies the reason. A requested deletion clears the finished ma
 
 `WebUIPage.render` takes a `javax` request in Spark 3.5 and a `jakarta` one in 4, and its `Seq` differs between Scala 2.12 and 2.13. One class declares both methods with the narrower return type, and the compiler adds the bridge.
 The JVM never loads the parameter type of the method that is not called. Spark 3.5's `javax` classes come from the artifact `jakarta.servlet-api`, so the other package comes from Jetty's copy.
+
+## What is kept in 0.3.0
+
+The driver reports the reasons of its last 10 events, and only the 5,000 applications that reported last keep reasons. `faro app show` names the five shuffles and servers with the longest waits.
+Bytes and waits start at `Counted since`, which an election resets, and a server's restart can lose its last report.

@@ -34,3 +34,18 @@ the coordinators not yet upgraded. Each has a case in `UpgradeVersionsTest`.
 The supervisor ends a trial when a version that has served stops as planned or refuses a changed configuration. It still
 returns to the rejected version if the earlier one crashes three times within its trial. `faro status` then shows both
 versions, and another rollback corrects it.
+
+## The checks and waves in 0.3.0
+
+`start`, `resume` and `rollback` make the same checks on every host, and change nothing if one fails:
+
+- The version is completely installed, and accepts the configuration. A node without a supervisor checks only its own version.
+- The key, the TLS files and any added data directory are usable, and a changed `listen-address` is free. A changed `advertised-address` accepts a connection from its own host; where NAT prevents that, restart the server under a [lock](../docs/upgrading.md#host-reboot).
+- The certificate is valid for the advertised host, also under the trust file that the node started with.
+- A call to the coordinators with this configuration succeeds. A rollback to 0.2.1 skips this.
+
+If the checks take longer than 20 s, raise `--request-timeout`.
+
+A wave lasts as long as its slowest flush and [handover](../docs/storage.md#process-overlap), in which reads continue. The first one flushes everything that is dirty. Later waves flush ahead, and new shuffles avoid them; the other servers meanwhile take up to 1.4 times their usual writes. Of the next five waves, one with a shorter flush may go first. Estimates use the mean of the finished waves, or of the last upgrade.
+
+A server that joins during an upgrade is upgraded too. In a rollback, failed servers go first, and one that stays dead is skipped after `--restart-timeout`.
