@@ -14,18 +14,6 @@ import java.util.function.LongPredicate;
  * is full. It can emit in the middle of a record, so a record's size does not affect its own.
  */
 public final class PartitionedBuffer extends OutputStream {
-  /** Receives the content of each drain. {@code last} is true if no drain follows. */
-  public interface Encoder {
-    /** Starts a drain of {@code byteCount} bytes. */
-    void expectBytes(long byteCount, boolean last);
-
-    void startPartition(int partition);
-
-    void append(byte[] source, int offset, int length) throws IOException;
-
-    void finishPartition(boolean last) throws IOException;
-  }
-
   private static final int PAGE_SHIFT = 15;
   private static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
@@ -38,7 +26,7 @@ public final class PartitionedBuffer extends OutputStream {
   /** The unit of memory reservations. The first is not reserved, so every task makes progress. */
   private static final int RESERVATION_BYTES = 1 << 20;
 
-  private final Encoder encoder;
+  private final PartitionEncoder encoder;
   private final LongConsumer drainTimer;
   private final int maxBytes;
   private final LongPredicate memoryReserver;
@@ -66,7 +54,7 @@ public final class PartitionedBuffer extends OutputStream {
    * @param memoryReserver reserves the given byte count, or returns false
    */
   public PartitionedBuffer(
-      Encoder encoder,
+      PartitionEncoder encoder,
       LongConsumer drainTimer,
       int partitionCount,
       int maxBytes,

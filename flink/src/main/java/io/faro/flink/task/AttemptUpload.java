@@ -3,7 +3,6 @@ package io.faro.flink.task;
 import io.faro.client.Blocking;
 import io.faro.client.MapWriter;
 import io.faro.client.ShuffleHandle;
-import io.faro.client.ShuffleSpec;
 import io.faro.flink.master.FaroShuffleDescriptor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -33,9 +32,9 @@ final class AttemptUpload {
     backPressureTimer = timer;
   }
 
-  /** Only the first drain counts. Unless it is also the last, the attempt may have any size. */
-  void expectBytes(long byteCount, boolean last) {
-    expectedBytes = last ? byteCount : Math.max(byteCount, ShuffleSpec.ASSUMED_BYTES_PER_MAP);
+  /** See {@link MapWriter#expectBytes}. */
+  void expectBytes(long byteCount) {
+    expectedBytes = byteCount;
   }
 
   /** Appends {@code frame} to the partition with {@code index} in the attempt's range. */

@@ -204,8 +204,8 @@ final class FaroResultPartition extends ResultPartition {
   /** Counts uncompressed bytes, from which the scheduler derives parallelism and skew. */
   private final class CountingSink implements FrameEncoder.Sink {
     @Override
-    public void expectBytes(long byteCount, boolean last) {
-      upload.expectBytes(byteCount, last);
+    public void expectBytes(long byteCount) {
+      upload.expectBytes(byteCount);
     }
 
     @Override

@@ -1,23 +1,17 @@
 package io.faro.flink.task;
 
-import io.faro.client.engine.PartitionedBuffer;
+import io.faro.client.engine.PartitionEncoder;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import org.apache.flink.configuration.NettyShuffleEnvironmentOptions.CompressionCodec;
-import org.apache.flink.runtime.io.compression.BlockCompressionFactory;
-import org.apache.flink.runtime.io.compression.BlockCompressor;
-import org.jspecify.annotations.Nullable;
 
 /** Cuts the bytes of each partition into {@link Frames}. Not thread-safe. */
-final class FrameEncoder implements PartitionedBuffer.Encoder {
-  /** Smaller payloads, such as a lone watermark, do not compress. */
-  private static final int MIN_COMPRESSED_BYTES = 128;
-
+final class FrameEncoder extends PartitionEncoder {
   /** Receives the frames. */
   interface Sink {
-    /** See {@link PartitionedBuffer.Encoder#expectBytes}. */
-    void expectBytes(long byteCount, boolean last);
+    /** See {@link io.faro.client.MapWriter#expectBytes}. */
+    void expectBytes(long byteCount);
 
     /**
      * Consumes {@code frame}.
@@ -31,36 +25,17 @@ final class FrameEncoder implements PartitionedBuffer.Encoder {
   private final Sink sink;
   private final int partitionCount;
   private final byte compressedKind;
-  private final @Nullable BlockCompressor compressor;
+  private final FrameCompressor compressor;
   private final byte[] frame = new byte[Frames.HEADER_BYTES + Frames.MAX_PAYLOAD_BYTES];
-  private final byte[] compressedFrame;
   private final BitSet writtenPartitions = new BitSet();
-  private int partition;
   private int payloadBytes;
 
   FrameEncoder(Sink sink, int partitionCount, CompressionCodec codec) {
+    super(sink::expectBytes);
     this.sink = sink;
     this.partitionCount = partitionCount;
     this.compressedKind = Frames.getKind(codec);
-    this.compressor =
-        codec == CompressionCodec.NONE
-            ? null
-            : BlockCompressionFactory.createBlockCompressionFactory(codec).getCompressor();
-    this.compressedFrame =
-        new byte
-            [compressor == null
-                ? 0
-                : Frames.HEADER_BYTES + compressor.getMaxCompressedSize(Frames.MAX_PAYLOAD_BYTES)];
-  }
-
-  @Override
-  public void expectBytes(long byteCount, boolean last) {
-    sink.expectBytes(byteCount, last);
-  }
-
-  @Override
-  public void startPartition(int newPartition) {
-    partition = newPartition;
+    this.compressor = new FrameCompressor(codec);
   }
 
   @Override
@@ -78,13 +53,9 @@ final class FrameEncoder implements PartitionedBuffer.Encoder {
 
   @Override
   public void finishPartition(boolean last) throws IOException {
-    int compressedBytes =
-        compressor == null || payloadBytes < MIN_COMPRESSED_BYTES
-            ? payloadBytes
-            : compressor.compress(
-                frame, Frames.HEADER_BYTES, payloadBytes, compressedFrame, Frames.HEADER_BYTES);
-    if (compressedBytes < payloadBytes) {
-      emitFrame(compressedKind, compressedFrame, compressedBytes, last);
+    int compressedBytes = compressor.compressFrame(frame, payloadBytes);
+    if (compressedBytes >= 0) {
+      emitFrame(compressedKind, compressor.getOutput(), compressedBytes, last);
     } else {
       emitFrame(Frames.DATA, frame, payloadBytes, last);
     }
@@ -99,7 +70,8 @@ final class FrameEncoder implements PartitionedBuffer.Encoder {
     }
     payloadBytes = event.remaining();
     event.get(frame, Frames.HEADER_BYTES, payloadBytes);
-    for (partition = 0; partition < partitionCount; partition++) {
+    for (int partition = 0; partition < partitionCount; partition++) {
+      startPartition(partition);
       emitFrame(Frames.EVENT, frame, payloadBytes, false);
     }
     payloadBytes = 0;
@@ -107,7 +79,8 @@ final class FrameEncoder implements PartitionedBuffer.Encoder {
 
   /** Gives each partition without frames an empty one, because readers expect every stream. */
   void finishEmptyPartitions() throws IOException {
-    for (partition = 0; partition < partitionCount; partition++) {
+    for (int partition = 0; partition < partitionCount; partition++) {
+      startPartition(partition);
       if (!writtenPartitions.get(partition)) {
         finishPartition(true);
       }
@@ -115,8 +88,8 @@ final class FrameEncoder implements PartitionedBuffer.Encoder {
   }
 
   private void emitFrame(byte kind, byte[] bytes, int length, boolean last) throws IOException {
-    writtenPartitions.set(partition);
+    writtenPartitions.set(getPartition());
     ByteBuffer buffer = ByteBuffer.wrap(bytes, 0, Frames.HEADER_BYTES + length);
-    sink.write(partition, buffer.put(0, kind).putInt(1, length), payloadBytes, last);
+    sink.write(getPartition(), buffer.put(0, kind).putInt(1, length), payloadBytes, last);
   }
 }

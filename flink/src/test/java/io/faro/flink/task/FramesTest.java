@@ -89,7 +89,7 @@ class FramesTest {
 
   private record CollectingSink(List<ByteArrayOutputStream> streams) implements FrameEncoder.Sink {
     @Override
-    public void expectBytes(long byteCount, boolean last) {}
+    public void expectBytes(long byteCount) {}
 
     @Override
     public void write(int partition, ByteBuffer frame, int payloadBytes, boolean last)

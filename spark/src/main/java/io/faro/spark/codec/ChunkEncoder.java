@@ -2,7 +2,7 @@ package io.faro.spark.codec;
 
 import static io.faro.spark.codec.ChunkFormat.MAX_CHUNK_BYTES;
 
-import io.faro.client.engine.PartitionedBuffer;
+import io.faro.client.engine.PartitionEncoder;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -12,7 +12,7 @@ import org.apache.spark.serializer.SerializerManager;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the output of one map attempt in the {@link ChunkFormat}. Not thread-safe. */
-public final class ChunkEncoder implements PartitionedBuffer.Encoder {
+public final class ChunkEncoder extends PartitionEncoder {
   /** Receives each partition's encoded bytes in order. */
   public interface Sink {
     /**
@@ -23,8 +23,8 @@ public final class ChunkEncoder implements PartitionedBuffer.Encoder {
      */
     void write(int partition, ByteBuffer chunk, int savedBytes, boolean last) throws IOException;
 
-    /** Announces the uncompressed size of the next pass over the partitions. */
-    default void expectBytes(long byteCount, boolean last) {}
+    /** See {@link io.faro.client.MapWriter#expectBytes}. */
+    default void expectBytes(long byteCount) {}
   }
 
   /** Where the content of each array begins. The header is written before it, without a copy. */
@@ -60,9 +60,9 @@ public final class ChunkEncoder implements PartitionedBuffer.Encoder {
   private final ByteArray header = new ByteArray();
   private final CRC32C checksum = new CRC32C();
   private final BitSet startedStreams = new BitSet();
-  private int partition;
 
   public ChunkEncoder(ChunkFormat format, Sink sink) {
+    super(sink::expectBytes);
     this.compressor = format.getCompressor();
     this.encryptor = format.getEncryptor();
     this.columnEncoder =
@@ -71,17 +71,6 @@ public final class ChunkEncoder implements PartitionedBuffer.Encoder {
             : null;
     this.sink = sink;
     rows.plain.setLength(START);
-  }
-
-  /** See {@link Sink#expectBytes}. */
-  @Override
-  public void expectBytes(long byteCount, boolean last) {
-    sink.expectBytes(byteCount, last);
-  }
-
-  @Override
-  public void startPartition(int newPartition) {
-    partition = newPartition;
   }
 
   @Override
@@ -97,7 +86,6 @@ public final class ChunkEncoder implements PartitionedBuffer.Encoder {
     rows.plain.write(source, offset, length);
   }
 
-  /** Emits the rest of what was appended. If {@code last}, the partition is not started again. */
   @Override
   public void finishPartition(boolean last) throws IOException {
     if (getPlainLength() > 0) {
@@ -115,6 +103,7 @@ public final class ChunkEncoder implements PartitionedBuffer.Encoder {
   }
 
   private void emitChunk(boolean last) throws IOException {
+    int partition = getPartition();
     Layout layout = compressChunk();
     ByteArray stored = layout.smallest;
     int flags =
@@ -177,6 +166,7 @@ public final class ChunkEncoder implements PartitionedBuffer.Encoder {
 
   /** Returns whether the chunk has a whole row. */
   private boolean findRows(ColumnEncoder encoder) {
+    int partition = getPartition();
     byte[] bytes = rows.plain.getBytes();
     int end = rows.plain.getLength();
     int tailOffset =

@@ -3,7 +3,6 @@ package io.faro.spark.write;
 import io.faro.client.BlockingWriter;
 import io.faro.client.MapCommit;
 import io.faro.client.MapWriter;
-import io.faro.client.ShuffleSpec;
 import io.faro.spark.codec.ChunkEncoder;
 import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.driver.DriverClient;
@@ -50,10 +49,8 @@ public final class MapUpload implements ChunkEncoder.Sink, AutoCloseable {
   }
 
   @Override
-  public void expectBytes(long byteCount, boolean last) {
-    // Only the first pass counts. Unless it is also the last, the attempt may have any size.
-    clientWriter.expectBytes(
-        last ? byteCount : Math.max(byteCount, ShuffleSpec.ASSUMED_BYTES_PER_MAP));
+  public void expectBytes(long byteCount) {
+    clientWriter.expectBytes(byteCount);
   }
 
   @Override
