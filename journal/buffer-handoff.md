@@ -70,3 +70,22 @@ manifest of all 1.6 million pages, raised the store's start from 0.16 s to 0.45 
   reaper. The reaper now forks and exits when its pipe closes.
 - The cache hid the damage of the tests that flip bits on disk. They now delete the buffer too.
 - The first systemd unit deleted the file in `ExecStopPost`. A tmpfs of the unit's own needs no cleanup, and has huge pages.
+
+## Lifetime and huge pages in 0.3.0
+
+| The process ends by | Its buffer |
+|---|---|
+| An upgrade, or SIGTERM under a maintenance lock or a running supervisor | Is kept for 60 s |
+| `faro local stop`, a stop of the supervisor, any other SIGTERM, or its removal from the cluster | Is freed at once |
+| A crash | Is freed at once by its reaper |
+
+The **reaper** is a shell process that deletes its server's buffer file, early if the supervisor ends or the
+data directories are erased. If both are killed, the next server start on the machine deletes the file.
+
+The Helm chart mounts a memory volume, which survives a restart of the container and is freed with the pod. A Helm upgrade
+replaces the pods, so it keeps the cache only if `server.bufferHostPath` names a tmpfs of the node. No reaper outlives a pod:
+if a drained pod does not return to its node with that volume, delete `faro-buffer-*` there.
+
+If the tmpfs fills up, the rest of the buffer is private. A private buffer gets huge pages from `GLIBC_TUNABLES` with glibc 2.35 or later, if `/sys/kernel/mm/transparent_hugepage/enabled` is `madvise`.
+
+On a virtual machine that returns free memory to its host, the first fill of the buffer can be several times slower with huge pages.
