@@ -34,3 +34,11 @@ These were in the first draft, and were corrected by calculation before any run.
   the target level is one above what the ratio alone suggests.
 - **One sample is enough.** In a burst a server's own figure rises within a second, while the fleet's is
   up to two heartbeats old, so every server would look overloaded. Three consecutive samples are required.
+
+## The rules in 0.3.0
+
+| Condition | New split level |
+|---|---|
+| The group has 1/8 of `buffer-size`, and 4 times the bytes of every other group of its shuffle on this server | Follows the ratio: 4 (81 lists) for 10 to 27 times |
+| The group has `hot-group-size` bytes | One higher |
+| The buffer stays 75% dirty for 3 s, and 35 points above the fleet's mean | One higher, for the busiest half of the traffic |

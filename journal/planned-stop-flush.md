@@ -52,3 +52,8 @@ filling 8 GB took 22 s with it and 6 s without, though on the machines above it 
 | Four batches at all times | `throughput --shape large`, whose six servers share a disk: 1.19, 1.21, 1.17 GB/s against 1.26, 1.27, 1.19, and jobs of 2.43, 2.28, 2.09 s against 2.09, 1.99, 2.17. Only a planned stop uses four. |
 | Four batches on slow disks | Not built: each write takes about 25 ms there, and reads would wait behind twice as many. |
 | Align the staging buffer to a huge page | A C loop wrote 1.7 to 2.0 GB/s from huge pages and 0.8 to 1.3 from scattered ones, so I expected a gain. It was 2.74, 2.91, 3.08 GB/s against 2.80, 2.63, 3.01. |
+
+## The end of a planned stop in 0.3.0
+
+A locked server takes writes again only when the coordinators have recorded the release, so a copy of its disks from the lock counts as an old disk.
+In an upgrade, a server waits after its flush until its last writes have their second copies. If the flush fails and no two peers can take a block, one peer's disk is enough.

@@ -110,3 +110,30 @@ Redirecting a group's whole backlog sent 61,920 bytes to the reserve in `GrantTe
   with reads, which have over ten more. Two of the 27 have since been derived from others: the send limit's target latency and the overdue factor.
   The 10 s after a timeout reuse `LateServers.MEMORY`, and are still needed while there is no leader. The 256 KiB are the largest slice.
 - **A backlog beyond those 256 KiB gets no priority** when a primary stops.
+
+## The mechanisms in 0.3.0
+
+A writer sends slices of at most 256 KiB.
+
+| Mechanism | Rule |
+|---|---|
+| Grant | Each acknowledgement says how many bytes the writer may have in flight for the next 2 s: a share of the free buffer, or of one second of disk bandwidth for disk acknowledgements. It reserves nothing. One slice is always allowed. |
+| Credit | A push that finds no room is refused. Until there is room again, its writer queues for reserved space before each push. A credit expires after 2 s. One application's credits and incomplete pushes hold at most a quarter of the buffer, and all repairs count as one application. |
+| Redirect | A slice that has lost a server passes the queue, may use the last tenth of the buffer, and is synced first. It leaves small tenants their own tenth. A server cannot verify that claim, so it lasts until the application is a quarter of the buffer ahead of its share. |
+| Send limit | An application's bytes in flight from one client start at 256 KiB, and follow what takes 250 ms (1 s with disk acknowledgements), so a saturated link queues little. A push carries up to 2 MiB of slices. |
+
+## Overload maxima in 0.3.0
+
+Six servers with 32 MiB buffers and 6 MiB/s disks get a burst of two or three times all buffers, and one of them restarts, loses
+power, pauses or is cut off. Maxima of `bin/faro-bench overload --seed 93`, measured on the wire:
+
+| Writers | Stops | Redirect, until saved | An application saves no block for | A map attempt saves none for |
+|---|---|---|---|---|
+| 8 applications in 2 processes | 4 | 1.8 s | 0.5 s | 4.7 s |
+| The same with `disk` durability | 3 | 2.6 s | 1.0 s | 2.1 s |
+| The same with 128 MiB buffers | 2 | 1.8 s | 0.9 s | 3.2 s |
+| The same, but three of the six servers pause or are cut off | 2 | 1.8 s | 0.9 s | 5.0 s |
+| 8 applications in 16 processes | 3 | 1.5 s | 0.9 s | 4.1 s |
+| 64 applications in 2 processes | 3 | 1.8 s | 4.4 s | 5.8 s |
+
+A wave on 400 servers ran with 0.1.0. `faro-bench faults` also stops servers under overload, and exits with 1 when a redirect takes over 5 s or an application saves no block for that long.

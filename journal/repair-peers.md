@@ -104,3 +104,20 @@ The last row is the control. Only faults that raise no repair epoch expose a mis
 **The simulation's copy check** failed seed 88 at `1c90b344`. It had read a finished status at 83.73 s. A disk with a bad sector passed its probe and failed again at 84.22 s, and the check
 listed that server at 84.41 s, during the repair that the servers reported from 84.21 to 84.68 s. The block had two copies again at the next listing. The first fix repeated a failed check if a repair epoch
 rose during it. That hid a missed repair, so [its review](changed-copy-check.md) replaced it.
+
+## What starts a check in 0.3.0
+
+Copies count only on a group's leading candidates: the first 12 live ones, of which at most 8 count in each rack.
+
+| A server checks | When |
+|---|---|
+| The groups that name a peer | That peer is declared dead or removed, crashes, returns with an old disk, loses a disk or finds a corrupt block |
+| One group | It acknowledged a `replicated` write from disk. Or a push names a peer that has failed, has not registered or is not leading. Or a peer shares its rack, or ceases to lead after a join. |
+| All its groups | It has lost blocks itself, or starts without a clean checkpoint. A planned restart keeps the peers, and only catches up on the events it missed. |
+
+A check flushes the group after a loss, and compares its block index with those of the first six candidates. It pushes the
+blocks that no server of another upgrade domain and rack has. If no leading candidate takes them, it stores an interim copy in any other domain,
+on one of the first 36 candidates, and the group stays pending.
+
+In a decommission, a copy that will be the only one counts once the peer has verified it on disk. A missing disk counts as at least one under-replicated byte.
+Until a server has seen the last failure or join, the status sets its `repair_check_pending` and counts all that it stores.

@@ -40,3 +40,17 @@ map names the version of the last recovery, and a read of an earlier shuffle nev
 ## A map from before a join or a rack
 
 Its writer can put a copy where it no longer counts: see [repair.md](repair.md#writes-under-the-previous-map).
+
+## The membership check in 0.3.0
+
+While no leader has answered for 3 s, a server asks up to eight peers for their cluster map every second.
+
+| Situation | The server |
+|---|---|
+| It has just started | Serves reads. It takes writes once it has registered. Without a leader that takes 1 s if a peer has a map from one, and 3 to 5 s otherwise. |
+| A leader or a peer's map says that it was removed or replaced | Takes no more writes, and copies its blocks to the members as in a decommission |
+| Fewer than half of those peers answer | Takes writes, and tells writers that it is *isolated*. They use it only if no other server is available. |
+| A peer has a newer map that still lists it | Takes writes, and no longer enforces quotas, because its figures are outdated |
+
+The cluster map names the last 48 servers that were removed or replaced. A reader that misses blocks waits while one that left after the shuffle's
+registration still answers. It reports a loss if that server is down or unreachable, so remove only servers that will not return.
