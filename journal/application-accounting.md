@@ -38,3 +38,12 @@ Waves were spaced by twice their duration, which assumes that a read ends in tha
 and exceeded its 120 s. Blocking on any open read would let one long reducer block an upgrade. Clients now report the
 least time left to a read that has already waited, and a lock is refused only while that is shorter than the last lock
 plus the reports' delay. The fixed spacing stays, for clients of 0.1.0 and for a new leader that has no reports yet.
+
+## Leases and reports in 0.3.0
+
+With no active server, a lease's time counts while the leader hears any server. For a driver that a new leader has not heard, any absent server keeps the lease.
+A server in a planned stop counts as absent only once it is dead, because it may have started again behind a partition. The lease starts again when the server returns.
+
+Each server reports what it stores at an interval of 15 ms times the server count, and at least 1 s
+(6 s for 400 servers). Deletions and the quota take effect with the response to the next report.
+A report has only the changes since the previous one. Usage is not in the log: a new leader gets whole reports, and the drivers' totals.

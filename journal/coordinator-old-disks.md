@@ -50,3 +50,34 @@ Recovery reads one log offline and starts a new group from it. Adding a constant
 id was the first idea, but two recoveries from one backup then repeat ids, so ids continue from the clock.
 The skipped range is recorded. Otherwise "issued and not running" would mean "ended", and servers would
 delete the data of a live application whose registration was lost.
+
+## Failure handling in 0.3.0
+
+While one coordinator is down, the remaining one can accept an old disk that was copied in the last second before the stop.
+It can also be misled by an earlier partition that refused its connections instead of dropping them.
+
+An undetected old disk loses the same changes as a recovery. Ids do not repeat even then: server ids are random,
+and each leader starts its application ids from the clock, or at a random offset if the clock is behind the log.
+
+| Situation, of three coordinators | Result |
+|---|---|
+| One cannot write its log or its vote, as on a full disk or at its limit of open files | It exits with code 1, at once for the log and after 10 s for a vote, and its supervisor restarts it. |
+| One's disk hangs in a write of the log or the vote | It fails after 30 s, or after 10 s if it leads, and exits with code 1 at most 10 s later. |
+| A power loss tore the last write of one's log, or it crashed while it installed a snapshot | It drops what was incomplete and starts. |
+| One applies no committed entry for 30 s, or one of its Raft threads dies | It exits with code 1, and its supervisor restarts it. |
+| No server has reached the leader for 10 s, and one reaches a follower | The leadership moves to that follower. |
+| One is down, and the process of a second restarts | A leader is elected when the second is back. |
+
+A leader answers a request only if a majority has confirmed it in the last 0.7 s, the shortest election timeout, or does so
+after the request. After 2.8 s without a majority, it refuses requests and its status page answers 503.
+Followers that cannot connect to the leader start an election after those 0.7 s, and otherwise within 2.8 s.
+
+A coordinator that refuses a credential, such as one that missed a key rotation, is skipped. A request fails at once only if most addresses refuse it.
+
+`/ready` answers 200 on a voter whose log is known to be current, and 503 once it has been behind the leader's for 5 s without advancing.
+
+A removed coordinator redirects drivers to the leader for 3 to 30 s before it exits. `faro coordinator remove` is refused if the rest would have no quorum, and does nothing for an address that is not a member.
+
+After `recover`, upgrades treat a recovered application as one with `disk` durability, a server whose registration was lost may get another domain, and a rolling restart may restart a server again.
+
+The log has a snapshot every 5,000 entries. An entry for an application with 10,000 repaired shuffles has about 120 KB, which gives the 600 MB between two snapshots.

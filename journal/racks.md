@@ -76,3 +76,12 @@ with only this fault still exceeded a limit, the worst with 7.3 s. That reclassi
 
 Before the change, each of the five rack layouts of `MembershipChangeTest` left both copies of a block in one rack, or lost
 data. They pass now. The cost in throughput was not measured; without racks the placement is unchanged.
+
+## Cases in 0.3.0
+
+| Situation | Result |
+|---|---|
+| Every server of the other racks is in a planned restart | Repair waits for one of them, for at most `restart-timeout`. The groups count as under-replicated meanwhile. |
+| Every server of the other racks is dead or being decommissioned | Repair puts the second copy in the same rack, and adds one in another rack when it returns. |
+| A rack is declared or changed | Servers check their stored blocks and add the missing copies. They also check each later write that was placed under an older cluster map. |
+| There are only two racks | A group may use a fourth server during an upgrade. |

@@ -76,3 +76,34 @@ The other source of a loss error for blocks that still exist is the documented o
 | `ReissuedServerIdTest` | The same with a forced collision, and a case without | The id no longer repeats by itself. |
 | Assertions that an erased server keeps its id, or that ids count from 1 | The same tests with the actual ids | `ClusterBindingTest` and `MembershipChangeTest` preset the ids that they need. |
 | `UnlistedServersTest`, most of `EarlierClientTest` and `EarlierLeaderTest`, one case each of `EmptyDirectoriesTest` and `MembershipTest` | None; `FormerMemberCopyTest` and `LockedStopTest` have the rest | They tested nodes and clients before 0.2.1, which are refused. |
+
+## Registration and liveness in 0.3.0
+
+| A process registers under an existing name | Result |
+|---|---|
+| With the server's directories | It is accepted, unless the server is running at another address. |
+| With empty ones, at the same address | It replaces the server, unless a disk may be unmounted. |
+| With empty ones, at another address | It first waits until the server is dead. `faro server remove --force` ends the wait, for example under a maintenance lock. |
+| With those of a replaced server | It copies its blocks to the members and exits with code 3. At the address of a stopped successor, it replaces that in turn, so a wrong `data-dirs` can be reverted. |
+
+| Status | When |
+|---|---|
+| active | It is registered, and none of the below applies. |
+| maintenance | It is under a lock, or reported a planned stop less than `restart-timeout` (5 min) ago. Its blocks are not repaired. |
+| dead | It was silent for `dead-timeout` (10 s) without having flushed, or overran its lock or `restart-timeout`. Its blocks are repaired. |
+| decommissioning | It is copying its blocks away. |
+
+A crash, a failed disk or reported corruption raises the server's repair epoch, which starts a repair
+whatever its status is.
+
+Timeouts count only the time in which the current leader runs, so a failover or a paused leader expires
+nothing. After half of `dead-timeout`, the leader has three other servers probe a silent one, or two if it hears no more. If none of them reaches it,
+it is dead after `dead-timeout`, however many servers are silent. Otherwise the leader suspects its own network or load in two cases:
+
+| Case | A silent server that a peer reaches, or that no two servers can probe |
+|---|---|
+| A new leader has not heard it yet | `dead-timeout` counts from the latest reconnection of another server, once for each 20 missing servers and at most six times. |
+| More than half of the active servers, and at least two, are silent | It does not become dead. If it is really gone, use `faro server remove --force`. |
+
+The first 20 servers get one **upgrade domain** each, and a later server joins the smallest domain. A server with a `rack` prefers
+the domain that has the most servers of that rack, unless that domain exceeds the smallest by more than a quarter of the mean domain size, or would need one more wave of 20 than it.

@@ -77,3 +77,14 @@ the scenario for its answers, on machines that are too small for its load.
 ## Replaced tests
 
 `DiskPacerTest.waitsForACacheHandoffUpTo20Seconds` went with the wait.
+
+## Admission conditions in 0.3.0
+
+| Condition | Detail |
+|---|---|
+| Repair has finished | The servers to be restarted have seen the last failure, and report no under-replicated bytes except those of recent writes. A server copies these during its drain, before it exits or its lock is reported as drained. |
+| The other domains have headroom | At most a third of their servers, or a single one, are over 80% dirty, where flow control sets in. On average they are at most 90% dirty. A tenant with over a quarter of a buffer does not count, because flow control slows it first. With only the default tenant, that holds for an application. |
+| Reads with `disk` durability can wait for another restart | Only without that overlap. No open read of an application with stored data has already waited for a server. While any application runs, a new leader first waits for their reports: 7 s plus the report interval after the last server has reconnected. To proceed without such a read, end or evict its application. |
+
+New partition groups avoid the earliest of those waves, up to a quarter of the servers. If dirty and unread blocks fill over half of the
+  fleet's buffers, they avoid only the next wave.
