@@ -14,6 +14,8 @@ import java.util.concurrent.CompletableFuture;
  * The last cluster map that a leader gave to a process with these data directories. It is saved, so
  * that the next process can ask its peers without a coordinator, and can show the coordinators how
  * old its directories are. Confined to the control loop once it is loaded.
+ *
+ * <p>The file is a {@code KeyedFile} with a {@code MemberList}, whose key is the server id.
  */
 public final class ConfirmedMap {
   private final ClusterMapFile file;

@@ -21,6 +21,9 @@ import java.util.stream.Collectors;
 /**
  * Updates a {@link TenantTable} from heartbeat responses and saves it, so that the next process has
  * it without a coordinator. Confined to the control loop once it is loaded.
+ *
+ * <p>The file is a {@code KeyedFile} with a {@code TenantFile}, whose key is the server id. Only a
+ * cluster with tenants has it.
  */
 public final class SavedTenants {
   /** Applications start all the time, and their requests name their tenant anyway. */

@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
  * Carries over a planned restart the cluster map under which every group was fully replicated, and
  * the groups' peers. The next incarnation compares it with the current map to find the losses that
  * it missed. Without the file it checks every group, so the file is not synced.
+ *
+ * <p>It is a {@link KeyedFile} with a {@code MemberList}, whose key is the stopped incarnation.
  */
 public final class LastRepairedMapFile {
   private final BlockStore store;

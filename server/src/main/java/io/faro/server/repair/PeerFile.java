@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 /**
  * Carries the peers of each group over a planned restart. A group that the file omits has unknown
  * peers, which costs checks but no safety, so the file is not synced.
+ *
+ * <p>It is a {@link KeyedFile} of length-delimited {@code GroupPeers} messages, whose key is the
+ * stopped incarnation.
  */
 final class PeerFile {
   private final BlockStore store;

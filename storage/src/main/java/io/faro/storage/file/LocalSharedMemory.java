@@ -32,6 +32,9 @@ import org.slf4j.LoggerFactory;
  * A buffer in a file of a tmpfs. Its process locks the file until it exits or calls {@link
  * #unlock}, so that no two processes write its pages. A file that was handed over ends with the
  * manifest and the manifest's int32 length. See journal/buffer-handoff.md.
+ *
+ * <p>The file is {@code faro-buffer-HASH-RANDOM_ID}, with a hash of the data directories. A planned
+ * stop renames it to {@code faro-buffer-HASH-INCARNATION.handoff}.
  */
 public final class LocalSharedMemory implements SharedMemory, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(LocalSharedMemory.class);

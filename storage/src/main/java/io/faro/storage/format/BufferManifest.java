@@ -11,6 +11,17 @@ import java.util.List;
  * changes this encoding or a run's layout in memory must change the magic number, and then ignores
  * the buffers of other releases.
  *
+ * <pre>
+ * the prefix of {@link Formats}
+ * int64, int32, int32  the bytes of the buffer, a page and a slab
+ * int32                slab count
+ * list                 runs: int64 application id, int32 shuffle id, int64 run id, int8 retained,
+ *                      list of int32 page numbers
+ * </pre>
+ *
+ * <p>A run's pages hold its blocks in any order, its index, padding to a multiple of 8 bytes, and
+ * the int32 offset and int32 length of each entry's block.
+ *
  * @param runs the most valuable first; no two share a page
  */
 public record BufferManifest(

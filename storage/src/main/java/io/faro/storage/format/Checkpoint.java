@@ -6,6 +6,20 @@ import java.util.List;
 /**
  * The partition-to-disk map of one disk, with the deletion watermarks of the whole store.
  *
+ * <pre>
+ * the prefix of {@link Formats}
+ * int64  sequence
+ * int64  stopped incarnation
+ * list   int64 disk id
+ * list   watermarks: int64 application id, int32 shuffle id, int64 lowest undeleted attempt id
+ * list   segments: int64 id, int64 length, list of runs
+ * list   damaged runs, absent if empty: int64 segment id, int64 record offset
+ * </pre>
+ *
+ * <p>A run is an int64 record offset, a {@link RunDescriptor}, and a list of bytes in which bit
+ * {@code i % 8} of byte {@code i / 8} marks entry {@code i} as corrupt. A start overwrites the
+ * incarnation with 0 in place, together with the checksum, before it accepts a push.
+ *
  * @param sequence the same on each disk for one snapshot, and higher for a later one
  * @param stoppedIncarnation the incarnation whose planned stop wrote it, or 0
  * @param diskIds the disks whose checkpoints make up the snapshot

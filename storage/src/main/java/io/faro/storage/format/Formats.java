@@ -12,6 +12,11 @@ import java.util.function.Function;
 /**
  * What the disk formats share. Each structure starts with an int32 magic number, an int32 CRC32C of
  * its remaining bytes, and an int8 format version: the feature level that is needed to read it.
+ *
+ * <p>Integers are big-endian. A list is an int32 count followed by its elements, and a string is a
+ * list of UTF-8 bytes. A valid checksum with an unknown version refuses the start. The identity
+ * files and the checkpoint are replaced by syncing {@code NAME.tmp}, renaming it and syncing the
+ * directory.
  */
 final class Formats {
   static final int PREFIX_BYTES = 9;

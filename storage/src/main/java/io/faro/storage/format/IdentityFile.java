@@ -9,6 +9,15 @@ import java.util.List;
 /**
  * The identity of one data directory, and the server's list of disks.
  *
+ * <pre>
+ * the prefix of {@link Formats}
+ * string, int32  cluster id and server id
+ * int64          disk id, random
+ * int64          generation
+ * list           disks: int64 id, string path, int8 added, int8 code of the {@link DrainState}
+ * strings        optional: the mount point of each disk
+ * </pre>
+ *
  * @param clusterId empty until the server has registered
  * @param generation the file with the highest value has the current list
  * @param featureLevel the file's format version, so that an earlier release refuses the directory

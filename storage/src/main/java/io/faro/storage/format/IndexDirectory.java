@@ -7,6 +7,15 @@ import java.util.stream.IntStream;
 /**
  * The start of a run's block index: one fixed-size row for each chunk of entries, so that a lookup
  * decodes only the chunks that it needs. Immutable.
+ *
+ * <pre>
+ *  0  int32, int64, int32  partition, attempt id and sequence of the chunk's first entry
+ * 16  int32                the offset of that entry's block among the run's blocks
+ * 20  int32                the offset in the index at which the chunk ends
+ * 24  int32                CRC32C of the chunk
+ * </pre>
+ *
+ * <p>The chunks follow the rows; see {@link IndexEncoder}.
  */
 public final class IndexDirectory {
   /** The entry count of each chunk but the last. */

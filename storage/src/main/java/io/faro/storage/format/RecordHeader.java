@@ -8,6 +8,19 @@ import org.jspecify.annotations.Nullable;
  * The header of a record in a segment. Its checksum is salted with the segment's random id and the
  * record's offset, so that a scan never takes a block's payload or stale bytes for a header.
  *
+ * <pre>
+ *  0  the prefix of {@link Formats}
+ *  9  int64  durable offset
+ * 17  int8   flags: 1 if a run follows, 2 if it is damaged
+ * 18  the {@link RunDescriptor}, or zeros
+ * </pre>
+ *
+ * <p>A segment is named after its id, and is a sequence of records with zeros in between. A run's
+ * header is followed by its index and its blocks, both in (partition, attempt, sequence) order. A
+ * commit record follows the sync of a background batch, so that recovery need not verify that
+ * batch. Batches start and end at multiples of 4,096 bytes, and a segment takes none after a
+ * restart or a failed write.
+ *
  * @param durableOffset the segment's runs before this offset were synced before this was written
  * @param run null in a commit record, which only carries {@code durableOffset}
  * @param damaged the run was copied with blocks that were known to be corrupt

@@ -9,7 +9,23 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Describes a run, in its record header and in checkpoints. */
+/**
+ * Describes a run, in its record header and in checkpoints.
+ *
+ * <pre>
+ * int64            run id
+ * int64, int32     application id, shuffle id
+ * int32, int32     the group's first partition, and its end (exclusive)
+ * int8, int16      split level, slot
+ * int8, 3 x int32  the count of pinned server ids, and the ids, padded with zeros
+ * int8             1 for disk durability
+ * int8             1 if the group has blocks that were acknowledged without a second copy
+ * int32, int32     block count, and the bytes of all blocks
+ * int32, int32     lowest and highest partition
+ * int64, int64     lowest and highest attempt id
+ * int32, int32     the bytes of the index, and the CRC32C of its directory
+ * </pre>
+ */
 public record RunDescriptor(
     long runId,
     long applicationId,

@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
 /**
  * The key id of a credential: a cluster key and a tenant. Clients treat its text as opaque, so
  * those of 0.2.1 can use a tenant's credential.
+ *
+ * <p>The text is the cluster key's id, followed for a tenant other than the default one by {@code
+ * --TENANT_ID} in hexadecimal.
  */
 record KeyId(String clusterKeyId, long tenantId) {
   private static final Pattern WITH_TENANT = Pattern.compile("(.+)--([1-9a-f][0-9a-f]{0,14})");

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The text form has one {@code KEY_ID:KEY} line for each key. The first key issues credentials,
  * and credentials of every key are accepted.
+ *
+ * <p>A credential's secret is {@code HMAC-SHA256(key, "credential/ROLE/APPLICATION_ID")}, with the
+ * role in upper case. For a tenant other than the default one, the label ends with {@code
+ * /TENANT_ID} in decimal. Keys and secrets are written as unpadded base64url.
  */
 public final class KeyRing {
   private static final Pattern LINE = Pattern.compile("([\\w-]{1,32}):([\\w-]{43})");

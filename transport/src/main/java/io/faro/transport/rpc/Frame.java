@@ -24,6 +24,11 @@ import java.nio.ByteBuffer;
  * 26  header: one Protobuf message
  *     payload: blocks, which have their own checksums
  * </pre>
+ *
+ * <p>The header of a handshake is a {@code Challenge}, {@code Hello} or {@code Welcome}, and that
+ * of an error an {@code RpcError}. A response or error repeats the request id. A keepalive has no
+ * header, and its method id is 0 if the sender is alive, 1 if the connection's reads are in a queue
+ * that advances, or {@link #CANCEL_METHOD_ID}. A cancelled request is still answered.
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames are never compared, and a copy would be waste.
 record Frame(int kind, int methodId, int requestId, byte[] header, int payloadLength) {
