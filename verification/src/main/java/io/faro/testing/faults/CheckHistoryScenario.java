@@ -29,9 +29,23 @@ public final class CheckHistoryScenario extends Scenario {
       names = "--fault",
       paramLabel = FAULT_FORMAT,
       converter = FaultConverter.class,
-      description =
-          "A fault that the files lack, from START until the recovery at END, in seconds since the"
-              + " epoch. docs/guarantees.md lists the impacts.")
+      description = {
+        "A fault that the files lack, from START until the recovery at END, in seconds since the"
+            + " epoch. IMPACT decides which errors and delays are allowed; none allows a wrong"
+            + " byte.",
+        "masked: one domain or disk fails and recovers, or coordinators fail. Only reads with"
+            + " disk durability wait.",
+        "saturated_disks: reads exceed the disks' bandwidth. A stage that reads over 1 MiB waits.",
+        "outage: several domains are down for less than 120 s, or the fleet is overloaded. Any"
+            + " read or write waits.",
+        "long_outage: the same for longer. Operations fail, but not with a loss error.",
+        "one_copy_erased, one_copy_corrupted: one server's disks are erased, rolled back or"
+            + " damaged. Shuffles with disk durability get loss errors.",
+        "one_copy_withdrawn: a server is removed or replaced while it is down, and runs again at"
+            + " END. The same errors, until then.",
+        "all_copies_erased, all_copies_corrupted: every server's disks are erased or damaged."
+            + " Any shuffle gets loss errors."
+      })
   private List<Event.Fault> faults = new ArrayList<>();
 
   @Override
