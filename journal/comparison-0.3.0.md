@@ -113,3 +113,38 @@ Celeborn was hardly faster with Comet than without, so I suspected that Comet wa
 | `suite` | faro | 10.8/51.4/3.83, 4.98/20.8/1.63 | 4.32/18.0/1.47, 4.21/17.6/1.64 |
 | `suite` | celeborn | 21.1/89.6/22.90, 9.82/39.5/8.77 | 8.52/30.6/8.46, 8.39/30.2/4.73 |
 | `suite` | plain | 19.5/91.9, 9.09/33.7 | 7.46/26.2, 7.57/26.2 |
+
+## Settings
+
+Faro ran with its defaults, and Celeborn with `spark.sql.adaptive.localShuffleReader.enabled=false`, as its manual recommends.
+
+| Celeborn option, after `celeborn.` | Value |
+|---|---|
+| `client.push.replicate.enabled`, `client.{push,fetch}.excludeWorkerOnFailure.enabled`, `client.spark.push.dynamicWriteMode.enabled`, `client.shuffle.dynamicResourceEnabled` | `true` |
+| `client.spark.shuffle.fallback.policy` | `NEVER` |
+| `client.push.limit.inFlight.sleepInterval`, `client.push.takeTaskWaitInterval` | 2ms |
+| `client.push.revive.interval`, `client.shuffle.batchHandleChangePartition.interval` | 20ms |
+| `client.reserveSlots.retryWait`; `data.io.retryWait`, `client.registerShuffle.retryWait` | 100ms; 200ms |
+| `client.shuffle.batchHandleCommitPartition.interval`, `client.shuffle.expired.checkInterval` | 500ms |
+| `client.application.heartbeatInterval`, `replicate.push.timeoutCheck.interval`, `worker.replicate.fastFail.duration` | 1s |
+| `client.excludedWorker.expireTimeout`, `client.fetch.excludedWorker.expireTimeout`; `worker.heartbeat.timeout` | 5s; 20s |
+| `{data,rpc_app,replicate}.io.maxRetries`; `client.{reserveSlots,push.revive}.maxRetries` | 1; 10 |
+| `client.registerShuffle.maxRetries`; `client.fetch.maxRetriesForEachReplica` | 30; 300 |
+
+| As configured here | Faro | Celeborn | Built-in |
+|---|---|---|---|
+| An acknowledged push is | In memory on two servers | In memory on two workers | No push |
+| A finished map stage is | The same, with write-behind to disk | In the page cache of two workers | In the executor's page cache, one copy |
+| End-to-end checksum and completeness check | On | Off, the default | No check on a normal read |
+| Authentication | On | Off, the default | Off, the default |
+
+## Further features
+
+From the source and documentation of Celeborn `568a3a663e` and Uniffle `7aac828c1`, not from tests.
+
+| | Faro | Celeborn | Uniffle |
+|---|---|---|---|
+| Leaving a server | The writer picks the next one itself | The writer asks the driver | Optional. The writer asks the driver, which asks a coordinator. |
+| Fallback to Spark's built-in shuffle | For each shuffle, by default | For each shuffle, by default | Optional, when the application starts |
+| Control plane | Raft | One master, or Raft | Independent coordinators |
+| Quotas | Bytes per tenant and application, applications per tenant | Bytes and files per cluster, tenant and user | Applications per user |
