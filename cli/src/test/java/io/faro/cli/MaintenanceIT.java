@@ -170,6 +170,24 @@ class MaintenanceIT {
   }
 
   @Test
+  void crashThatNoSupervisorMarksIsNotTheRestart() throws Exception {
+    runAdmin(cluster, "maintenance acquire server-1").assertSuccess();
+
+    // The supervisor treats the start after a hold as a new one.
+    server.hold();
+    server.findProcess().ifPresent(Processes::kill);
+    await().until(() -> server.findProcess().isEmpty());
+    server.release();
+    await().until(() -> server.getStartCount() == 2 && server.isReady());
+
+    runAdmin(cluster, "maintenance release server-1 --after-restart --timeout 3s")
+        .assertFailure(4, "[server-1] to restart");
+    server.findProcess().ifPresent(Processes::terminate);
+    runAdmin(cluster, "maintenance release server-1 --after-restart").assertSuccess();
+    assertThat(server.getStartCount()).isEqualTo(3);
+  }
+
+  @Test
   void concurrentCommandsWaitForTheWaveOfARun() throws Exception {
     Path startedFile = directory.resolve("started");
     Path proceedFile = directory.resolve("proceed");

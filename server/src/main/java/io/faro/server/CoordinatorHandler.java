@@ -112,6 +112,8 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
         .setConfirmedMapVersion(state.confirmedMap.get().getVersion())
         .setMapSaved(state.confirmedMap.isSaved())
         .setFollowsCrash(state.overlap.followsCrash())
+        .setBootId(state.overlap.bootId())
+        .setStoppedIncarnation(state.store.getRecoveryResult().stoppedIncarnation())
         .setConfirmedIncarnation(state.confirmedMap.isOfThisIncarnation())
         .setResumeCount(state.stopToken.getResumeCount())
         .build();

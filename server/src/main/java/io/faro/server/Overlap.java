@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param successor null if no supervisor would start one
  * @param portSharing sets whether those processes may listen on this one's ports
  * @param followsCrash whether the server's supervisor has started it after a crash
+ * @param bootId the kernel's id of this boot of the host; empty if unknown
  */
 public record Overlap(
     @Nullable Predecessor predecessor,
     @Nullable Successor successor,
     Consumer<Boolean> portSharing,
-    boolean followsCrash) {
-  public static final Overlap NONE = new Overlap(null, null, shared -> {}, false);
+    boolean followsCrash,
+    String bootId) {
+  public static final Overlap NONE = new Overlap(null, null, shared -> {}, false, "");
 }

@@ -21,6 +21,7 @@ import io.faro.transport.net.Network;
 import io.faro.transport.net.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
@@ -115,6 +116,15 @@ public final class ServerProcess {
     return process.exitCode.join();
   }
 
+  private static String readBootId() {
+    try {
+      return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+    } catch (IOException e) {
+      LOG.debug("The host has no boot id", e);
+      return "";
+    }
+  }
+
   private int serveRequests(FileAccess files, Network rpcNetwork, NettyNetwork httpNetwork)
       throws IOException {
     Overlap overlap =
@@ -122,7 +132,8 @@ public final class ServerProcess {
             lifecycle.findPredecessor().orElse(null),
             lifecycle.findSuccessor().orElse(null),
             httpNetwork::setPortSharing,
-            lifecycle.followsCrash());
+            lifecycle.followsCrash(),
+            readBootId());
     // A successor is warm, and may not write to the buffer yet.
     var warmUp = overlap.predecessor() == null ? WarmUp.start() : null;
     ServerSettings settings = ServerOptions.toSettings(configuration);

@@ -244,6 +244,10 @@ final class LockAcquisition {
     return LockedServer.newBuilder()
         .setServerId(Membership.getId(server))
         .setIncarnation(server.getRegistration().getIncarnation())
+        .setBootId(
+            membership.isLive(server) && !isStopped(server)
+                ? server.getRegistration().getBootId()
+                : "")
         .setDisksKnown(membership.getActivity(server).hasHeartbeat())
         .addAllWorkingDisks(table.listDiskPaths(server, DiskReports::isInService))
         .setReplacementMapVersion(server.getReplacementMapVersion());
@@ -254,7 +258,7 @@ final class LockAcquisition {
     LockedServer.Builder current = newLockedServer(table.getServer(entry.getServerId()));
     return entry.getWorkingDisksCount() == 0
         ? current
-        : entry.setIncarnation(current.getIncarnation());
+        : entry.setIncarnation(current.getIncarnation()).setBootId(current.getBootId());
   }
 
   /** A server is in at most one lock, so its id identifies the lock, until it is replaced. */

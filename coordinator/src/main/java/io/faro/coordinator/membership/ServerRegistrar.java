@@ -1,5 +1,6 @@
 package io.faro.coordinator.membership;
 
+import io.faro.coordinator.proto.LockedServer;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.Checks;
 import io.faro.coordinator.state.ClusterState;
@@ -10,6 +11,7 @@ import io.faro.core.StopTokens;
 import io.faro.transport.proto.MemberEntry;
 import io.faro.transport.proto.RegisterServerRequest;
 import io.faro.transport.proto.RegisterServerResponse;
+import io.faro.transport.proto.ServerPhase;
 import io.faro.transport.rpc.RpcException;
 import java.util.ArrayList;
 import java.util.List;
@@ -226,22 +228,39 @@ public final class ServerRegistrar {
 
   private ServerRecord startIncarnation(
       ServerRecord server, RegisterServerRequest request, String address) {
+    boolean followsCrash = request.getFollowsCrash() || followsCrashUnderLock(server, request);
     ServerRecord.Builder updated =
         server.toBuilder()
-            .setRegistration(request)
+            .setRegistration(request.toBuilder().setFollowsCrash(followsCrash))
             .setPreviousIncarnation(server.getRegistration().getIncarnation())
             .setCleanStart(isCleanStart(server, request))
             .setLossCount(0)
             .setDead(false)
             .setDrained(false);
     updated.getMemberBuilder().setAddress(address);
-    if (request.getFollowsCrash()) {
+    if (followsCrash) {
       MaintenanceTransfer.transferDrainOrder(writer, server, request.getIncarnation());
     }
     if (!updated.getCleanStart()) {
       membership.raiseRepairEpoch(updated);
     }
     return membership.putIncarnation(updated);
+  }
+
+  /**
+   * Returns whether the locked process of {@code server} has ended without a reboot, and neither
+   * its checkpoint nor its last heartbeat shows a requested exit.
+   */
+  private boolean followsCrashUnderLock(ServerRecord server, RegisterServerRequest request) {
+    LockedServer entry = state.findDrainTarget(server);
+    // Until the first drain has finished, the lock's owner still polls, and handles any restart.
+    return entry != null
+        && (server.getDrained() || server.getRegistration().getFollowsCrash())
+        && !entry.getBootId().isEmpty()
+        && entry.getBootId().equals(request.getBootId())
+        && request.getStoppedIncarnation() != entry.getIncarnation()
+        && failureDetector.getActivity(server).getHeartbeat().getPhase()
+            != ServerPhase.SERVER_PHASE_RESTARTING;
   }
 
   /** The new member continues the domain, decommission, lock and upgrade step of {@code holder}. */

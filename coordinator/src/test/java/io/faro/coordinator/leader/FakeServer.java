@@ -82,6 +82,7 @@ final class FakeServer {
   FeatureLevel featureLevel = FeatureLevel.V0_2_1;
   long incarnation;
   boolean followsCrash;
+  String bootId = "first boot";
   boolean running;
   boolean drained;
   int drainExitCount;
@@ -94,6 +95,7 @@ final class FakeServer {
 
   private final FakeCluster cluster;
   private long checkpointIncarnation;
+  private long stoppedIncarnation;
   private boolean registered;
 
   FakeServer(FakeCluster cluster, String name) {
@@ -125,6 +127,7 @@ final class FakeServer {
   void erase() {
     serverId = 0;
     checkpointIncarnation = 0;
+    stoppedIncarnation = 0;
     clusterMap = ClusterMap.EMPTY;
   }
 
@@ -133,6 +136,7 @@ final class FakeServer {
     drained = true;
     sendRequest();
     checkpointIncarnation = writesCheckpoint ? incarnation : 0;
+    stoppedIncarnation = incarnation;
     running = false;
   }
 
@@ -156,6 +160,8 @@ final class FakeServer {
         .setVersion(version)
         .setIncarnation(incarnation)
         .setFollowsCrash(followsCrash)
+        .setBootId(bootId)
+        .setStoppedIncarnation(stoppedIncarnation)
         .setRecoveredIncarnation(checkpointIncarnation)
         .setMaxFeatureLevel(getMaxFeatureLevel().getNumber())
         .setFeatureLevel(featureLevel.getNumber());

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaintenanceLocksTest {
   private final FakeCluster cluster = new FakeCluster(21);
@@ -117,9 +116,6 @@ class MaintenanceLocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a known issue; see journal/maintenance-proof.md",
-      withExceptions = AssertionError.class)
   void aCrashWithoutASupervisorDoesNotCountAsTheHostsReboot() {
     acquire("s1");
     cluster.runSeconds(2);
@@ -128,6 +124,53 @@ class MaintenanceLocksTest {
     cluster.runSeconds(2);
 
     assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).isEmpty();
+  }
+
+  @Test
+  void lockFollowsRepeatedCrashesUntilTheHostIsReset() {
+    acquire("s1");
+    for (int crashCount = 0; crashCount < 3; crashCount++) {
+      cluster.runSeconds(2);
+      server.crash();
+      cluster.failOver();
+      server.drainFailure = crashCount == 1 ? "disk hangs" : "";
+      server.start();
+      cluster.runSeconds(2);
+      assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).isEmpty();
+      assertThat(server.drained).isEqualTo(server.drainFailure.isEmpty());
+    }
+
+    server.crash();
+    server.bootId = "second boot";
+    server.start();
+    cluster.runSeconds(2);
+    assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).hasSize(1);
+  }
+
+  @Test
+  void requestedExitThatNoLeaderHeardCountsWithoutAReboot() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.silent = true;
+    server.terminate();
+    server.silent = false;
+    server.start();
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).hasSize(1);
+  }
+
+  @Test
+  void startOfAServerThatWasLockedWhileStoppedCountsWithoutAReboot() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.crash();
+    cluster.runSeconds(10);
+    acquire(AcquireLockRequest.newBuilder().addServers("s1").setAcceptStopped(true));
+    server.start();
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).hasSize(1);
   }
 
   @Test

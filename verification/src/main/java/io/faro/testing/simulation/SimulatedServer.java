@@ -301,7 +301,12 @@ final class SimulatedServer {
                 ? null
                 : bucket.connect(owner, step -> beforeStep(owner, step, Path.of("/bucket"))),
             keyRing,
-            new Overlap(predecessor, nextProcess, host::setPortSharing, /* followsCrash= */ false));
+            new Overlap(
+                predecessor,
+                nextProcess,
+                host::setPortSharing,
+                /* followsCrash= */ false,
+                /* bootId= */ ""));
     started
         .thenCompose(ShuffleServer::getTerminationFuture)
         .whenComplete(
