@@ -26,7 +26,9 @@ import io.faro.transport.proto.RegisterServerResponse;
 import io.faro.transport.proto.ServerLoad;
 import io.faro.transport.proto.SuccessorOrder;
 import io.faro.transport.rpc.RpcException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -175,6 +177,7 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setRecentWriteBytes(progress.pendingBytes() - progress.backlogBytes())
             .setDecommissionHoldBytes(holdsDecommission ? 1 : 0)
             .setHiddenBytes(progress.hiddenBytes())
+            .addAllCopiedApplicationIds(progress.copiedApplicationIds())
             .setLoad(load)
             .setOverShareDirtyBytes(
                 state.store.computeDirtyShares().sumOverShareBytes(load.getBufferCapacityBytes()))
@@ -345,6 +348,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
       restartOrdered = ordered;
       targetVersion = ordered ? order.getTargetVersion() : "";
     }
+    state.repair.setCopiedApplicationIds(
+        ordered && drain.getState() == State.DRAINED
+            ? new LinkedHashSet<>(order.getCopiedApplicationIdsList())
+            : Set.of());
     if (ordered && !order.getAwaitSignal()) {
       drain.requestExit();
     } else {

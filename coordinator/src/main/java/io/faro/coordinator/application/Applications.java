@@ -62,9 +62,6 @@ public final class Applications {
   private static final int MAX_LISTED_APPLICATIONS = 5_000;
   private static final int MAX_NAMED_APPLICATIONS = 10;
 
-  /** Clients report their waits every second. This also covers a few lost reports. */
-  private static final long WAIT_REPORT_MILLIS = 5_000;
-
   /** A driver learns of its eviction at its next renewal, so only recent ones must be kept. */
   private static final int MAX_EVICTED_IDS = 1000;
 
@@ -77,6 +74,7 @@ public final class Applications {
   private final Membership membership;
   private final LeaseClock leaseClock;
   private final UnreportedActivity unreportedActivity;
+  private final DelayedReads delayedReads;
   private final ApplicationIds ids;
   private final Deletions deletions;
   private final Quota quota;
@@ -105,6 +103,8 @@ public final class Applications {
     this.membership = membership;
     this.leaseClock = new LeaseClock(clock, writer, membership);
     this.unreportedActivity = new UnreportedActivity(settings, clock, membership);
+    this.delayedReads =
+        new DelayedReads(clock, writer, membership, unreportedActivity, runningById.values());
     this.ids = new ApplicationIds(platform, writer);
     this.deletions = new Deletions(writer, platform.getRandom().nextLong());
     this.quota = new Quota(settings.applicationQuotaBytes(), state, membership);
@@ -288,6 +288,9 @@ public final class Applications {
       ApplicationActivity application = findRunningOrEnded(applicationId);
       if (application != null) {
         application.addWaitTimes(row.getWaitTimes(), clock.getMillis());
+        if (row.getWaitTimes().hasMinRemainingReadMillis()) {
+          delayedReads.recordReport(application);
+        }
       }
     }
   }
@@ -445,28 +448,16 @@ public final class Applications {
   }
 
   /**
-   * Returns why a restart could fail a read with disk durability. A restart may take all of
-   * read.timeout, so no open read that has used some of it may meet one.
+   * Returns why a restart must wait for a read with disk durability. Otherwise it needs the copies
+   * of {@link #listApplicationIdsToCopy}.
    */
   public Optional<String> findEndangeredRead() {
-    long oldestMillis =
-        clock.getMillis() - WAIT_REPORT_MILLIS - unreportedActivity.getReportDelayMillis();
-    // Any application can register a shuffle with disk durability.
-    if (!writer.createsCluster()
-        && !runningById.isEmpty()
-        && oldestMillis < membership.failureDetector.getLastReconnectionMillis()) {
-      return Optional.of("the new leader waits for the reports of delayed reads");
-    }
-    for (ApplicationActivity application : runningById.values()) {
-      long remainingMillis = application.getMinRemainingReadMillis(oldestMillis);
-      // Clients send these reports, but only the servers say whether there is anything to read.
-      if (remainingMillis != Long.MAX_VALUE && application.getStoredBytes() > 0) {
-        return Optional.of(
-            "a read of application %d with disk durability has only %s of read.timeout left"
-                .formatted(application.getId(), Display.formatMillis(remainingMillis)));
-      }
-    }
-    return Optional.empty();
+    return delayedReads.findBlockingReason();
+  }
+
+  /** Returns the applications with a delayed read for which restarts wait no longer. */
+  public List<Long> listApplicationIdsToCopy() {
+    return delayedReads.listApplicationIdsToCopy();
   }
 
   public boolean hasDiskDurability() {

@@ -80,7 +80,9 @@ final class LockAcquisition {
                   .formatted(lockId, lockId))
           .build();
     } else {
-      Optional<String> blockingReason = findRenewalBlockingReason(request, existing, servers);
+      boolean readmitted = needsReadmission(request, existing, servers);
+      Optional<String> blockingReason =
+          readmitted ? admission.findReadmissionBlockingReason(servers) : Optional.empty();
       if (blockingReason.isPresent()) {
         return AcquireLockResponse.newBuilder().setWaitingReason(blockingReason.get()).build();
       }
@@ -90,11 +92,15 @@ final class LockAcquisition {
       }
       // A lock's drain orders name incarnations, so they do not reach a server that has restarted.
       table.editLockedServers(lockId, this::lockCurrentIncarnation);
-      table.putLock(
-          table.getLock(lockId).toBuilder()
-              .setOwnerId(request.getOwnerId())
-              .clearAbandoned()
-              .build());
+      LockRecord.Builder renewed =
+          table.getLock(lockId).toBuilder().setOwnerId(request.getOwnerId()).clearAbandoned();
+      if (readmitted) {
+        renewed
+            .clearCopiedApplicationIds()
+            .addAllCopiedApplicationIds(
+                admission.listApplicationIdsToCopy(servers, /* external= */ true));
+      }
+      table.putLock(renewed.build());
     }
     Optional<String> waitingReason =
         findStoppedServer(request, servers).or(() -> findDrainBlockingReason(servers));
@@ -122,6 +128,8 @@ final class LockAcquisition {
       LOG.info(
           "Lock {} holds {}", lock.getLockId(), servers.stream().map(Membership::getName).toList());
       servers.forEach(server -> verifier.forget(Membership.getId(server)));
+      lock.addAllCopiedApplicationIds(
+          admission.listApplicationIdsToCopy(servers, lock.getExternal()));
       table.putRenewedLock(lock.setDomain(servers.get(0).getMember().getDomain()).build());
     }
     return blockingReason;
@@ -160,14 +168,12 @@ final class LockAcquisition {
    * A server needs a new admission if it has restarted under the lock and is to drain again, or if
    * it serves at least reads under the lock of a failed run.
    */
-  private Optional<String> findRenewalBlockingReason(
+  private boolean needsReadmission(
       AcquireLockRequest request, LockRecord lock, List<ServerRecord> servers) {
     boolean restarted = servers.stream().anyMatch(this::hasRestarted);
     boolean mayServe =
         restarted || lock.getReleasing() || servers.stream().anyMatch(membership::isLive);
-    return (lock.getAbandoned() && mayServe) || (request.getDrainRestarted() && restarted)
-        ? admission.findReadmissionBlockingReason(servers)
-        : Optional.empty();
+    return (lock.getAbandoned() && mayServe) || (request.getDrainRestarted() && restarted);
   }
 
   /** Waiting for such a server would drain it again just after its maintenance. */

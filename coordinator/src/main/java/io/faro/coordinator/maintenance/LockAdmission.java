@@ -3,6 +3,7 @@ package io.faro.coordinator.maintenance;
 import io.faro.coordinator.application.Applications;
 import io.faro.coordinator.membership.FleetLoad;
 import io.faro.coordinator.membership.Membership;
+import io.faro.coordinator.proto.LockRecord;
 import io.faro.coordinator.proto.ServerRecord;
 import io.faro.coordinator.state.ClusterState;
 import io.faro.coordinator.state.LeaderClock;
@@ -15,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** Decides whether a set of servers may restart now. */
 final class LockAdmission {
@@ -69,10 +71,18 @@ final class LockAdmission {
    * @param external whether a tool stops them, so that no successor takes over
    */
   Optional<String> findBlockingReason(List<ServerRecord> servers, boolean external) {
-    boolean interruptsReads = external || !haveReadySuccessors(servers);
     return findConflictingLock(servers, servers.get(0).getMember().getDomain())
         .or(() -> findFleetBlockingReason(servers))
-        .or(() -> interruptsReads ? findReadBlockingReason() : Optional.empty());
+        .or(
+            () ->
+                interruptsReads(servers, external)
+                    ? findReadBlockingReason(servers)
+                    : Optional.empty());
+  }
+
+  /** Returns {@code DrainOrder.copied_application_ids} for the admitted {@code servers}. */
+  List<Long> listApplicationIdsToCopy(List<ServerRecord> servers, boolean external) {
+    return interruptsReads(servers, external) ? applications.listApplicationIdsToCopy() : List.of();
   }
 
   /** As {@link #findBlockingReason}, for {@code servers} that already have their lock. */
@@ -80,12 +90,30 @@ final class LockAdmission {
     // A delayed read may be waiting for a stopped server of this lock, which only its owner starts.
     boolean allLive = servers.stream().allMatch(membership::isLive);
     return findFleetBlockingReason(servers)
-        .or(() -> allLive ? applications.findEndangeredRead() : Optional.empty());
+        .or(() -> allLive ? findDelayedRead(servers) : Optional.empty());
   }
 
-  private Optional<String> findReadBlockingReason() {
+  private boolean interruptsReads(List<ServerRecord> servers, boolean external) {
+    return external || !haveReadySuccessors(servers);
+  }
+
+  private Optional<String> findDelayedRead(List<ServerRecord> servers) {
+    int domain = servers.get(0).getMember().getDomain();
     return applications
         .findEndangeredRead()
+        .or(
+            () ->
+                applications.listApplicationIdsToCopy().stream()
+                    .findFirst()
+                    .filter(
+                        applicationId -> listReceivers(listOtherDomainServers(domain)).isEmpty())
+                    .map(
+                        "application %d has a delayed read, and no other domain can take a copy of its blocks"
+                            ::formatted));
+  }
+
+  private Optional<String> findReadBlockingReason(List<ServerRecord> servers) {
+    return findDelayedRead(servers)
         .or(
             () ->
                 state.getLocks().isEmpty()
@@ -112,6 +140,14 @@ final class LockAdmission {
     }
     if (heartbeat.getUnderReplicatedBytes() > heartbeat.getDecommissionHoldBytes()) {
       return Optional.of(describeUnderReplication(server, heartbeat));
+    }
+    LockRecord lock = state.findLockOfServer(Membership.getId(server));
+    if (lock != null
+        && !Set.copyOf(heartbeat.getCopiedApplicationIdsList())
+            .containsAll(lock.getCopiedApplicationIdsList())) {
+      return Optional.of(
+          "server '%s' has not yet copied the blocks of delayed reads"
+              .formatted(Membership.getName(server)));
     }
     return heartbeat.getPhase() == ServerPhase.SERVER_PHASE_SERVING
         ? Optional.of("server '%s' still takes writes".formatted(Membership.getName(server)))

@@ -118,6 +118,7 @@ public final class MaintenanceLocks {
                 DrainOrder.newBuilder()
                     .setIncarnation(entry.getIncarnation())
                     .setTargetVersion(entry.getTargetVersion())
+                    .addAllCopiedApplicationIds(lock.getCopiedApplicationIdsList())
                     .setAwaitSignal(
                         lock.getExternal() || admission.findExitBlockingReason(server).isPresent())
                     .build());

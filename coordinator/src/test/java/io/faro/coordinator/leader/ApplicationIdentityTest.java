@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a client chooses or claims, and what it is told. */
 class ApplicationIdentityTest {
@@ -133,7 +132,6 @@ class ApplicationIdentityTest {
   }
 
   @Test
-  @ExpectedToFail("a known issue; see journal/bug-wait-report.md")
   void waitReportsOfAnApplicationWithDataDoNotDelayLocksForever() {
     ApplicationUsage.Builder usage =
         ApplicationUsage.newBuilder()

@@ -74,6 +74,7 @@ final class FakeServer {
   long recentWriteBytes;
   long lossCount;
   boolean hasObjectStore;
+  List<Long> copiedApplicationIds = List.of();
   DiskReport disk = DiskReport.newBuilder().setState("healthy").setFreeBytes(1_000).build();
   boolean appliesDeletions;
   Inventory inventory = Inventory.getDefaultInstance();
@@ -216,6 +217,7 @@ final class FakeServer {
             .setUnderReplicatedBytes(underReplicatedBytes)
             .setRecentWriteBytes(recentWriteBytes)
             .setLossCount(lossCount)
+            .addAllCopiedApplicationIds(copiedApplicationIds)
             .setFailure(lastResponse.hasDrainOrder() ? drainFailure : "")
             .setOverShareDirtyBytes(overShareDirtyBytes)
             .setLoad(

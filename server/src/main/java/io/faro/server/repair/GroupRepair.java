@@ -5,6 +5,7 @@ import io.faro.core.placement.ClusterMap;
 import io.faro.core.placement.Member;
 import io.faro.server.repair.GroupCopier.Result;
 import io.faro.server.repair.RepairPolicy.Goal;
+import io.faro.server.repair.RepairPolicy.Separation;
 import io.faro.storage.RepairTable.Pass;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.proto.Holder;
@@ -18,12 +19,16 @@ final class GroupRepair {
   private final StoredGroup group;
   private final Member self;
   private final boolean leaving;
+  private final boolean uploads;
   private final boolean flushFailed;
   private final boolean registered;
   private final Durability durability;
   private final List<Member> order;
   private final List<Member> leading;
 
+  /**
+   * With {@code outageCopy}, the group must stay readable while the domain of {@code self} is down.
+   */
   GroupRepair(
       GroupCopier.Context context,
       Pass pass,
@@ -31,17 +36,20 @@ final class GroupRepair {
       Member self,
       boolean leaving,
       boolean flushFailed,
-      boolean registered) {
+      boolean registered,
+      boolean outageCopy) {
     this.context = context;
     this.pass = pass;
     this.group = pass.getGroup();
     this.self = self;
-    this.leaving = leaving;
+    this.leaving = leaving || outageCopy;
+    this.uploads = leaving && !flushFailed;
     this.flushFailed = flushFailed;
     this.registered = registered;
     this.durability = group.placement().durability();
     this.order = RepairPolicy.listCandidates(group.getKey(), map);
-    this.leading = RepairPolicy.listLeading(order);
+    List<Member> candidates = RepairPolicy.listLeading(order);
+    this.leading = outageCopy ? Separation.DOMAIN.listPartners(self, candidates) : candidates;
   }
 
   /**
@@ -50,8 +58,7 @@ final class GroupRepair {
    */
   CompletableFuture<Result> run() {
     ObjectSharing objects = context.objects();
-    return leaving
-            && !flushFailed
+    return uploads
             && objects != null
             && RepairPolicy.computeWidestGoal(leading, self, durability, leaving).peers().stream()
                 .anyMatch(objects::sharesStore)

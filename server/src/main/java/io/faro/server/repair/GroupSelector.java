@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Marks the groups that a change of the cluster or the disks affects. On the repair loop. */
@@ -79,6 +80,10 @@ final class GroupSelector {
 
   void markAllGroups(Cause cause) {
     markGroups(group -> cause);
+  }
+
+  void markMatchingGroups(Predicate<StoredGroup> condition) {
+    markGroups(group -> condition.test(group) ? Cause.MISPLACEMENT : null);
   }
 
   /** Makes the next update treat every group as after a loss. */

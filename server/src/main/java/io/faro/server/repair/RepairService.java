@@ -26,6 +26,7 @@ import io.faro.transport.rpc.RpcClient;
 import io.faro.transport.rpc.RpcException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +65,7 @@ public final class RepairService implements AutoCloseable {
    * @param hiddenBytes further bytes that may lack a copy, and that an unavailable disk hides
    * @param leaving whether {@code pendingBytes} assumes that this server's copies disappear
    * @param evacuating whether it also accepts a single copy on another server's disk
+   * @param copiedApplicationIds as in {@link #setCopiedApplicationIds}, for {@code pendingBytes}
    */
   public record Progress(
       ClusterMap clusterMap,
@@ -71,10 +73,17 @@ public final class RepairService implements AutoCloseable {
       long backlogBytes,
       long hiddenBytes,
       boolean leaving,
-      boolean evacuating) {
+      boolean evacuating,
+      Set<Long> copiedApplicationIds) {
     public Progress addRecentBytes(long byteCount) {
       return new Progress(
-          clusterMap, pendingBytes + byteCount, backlogBytes, hiddenBytes, leaving, evacuating);
+          clusterMap,
+          pendingBytes + byteCount,
+          backlogBytes,
+          hiddenBytes,
+          leaving,
+          evacuating,
+          copiedApplicationIds);
     }
 
     /** Returns an upper bound of the bytes that lack a copy. */
@@ -88,7 +97,8 @@ public final class RepairService implements AutoCloseable {
       ClusterMap clusterMap,
       boolean leaving,
       boolean evacuating,
-      boolean mayHaveUnlistedLastCopy) {}
+      boolean mayHaveUnlistedLastCopy,
+      Set<Long> copiedApplicationIds) {}
 
   private final BlockStore store;
   private final RepairTable table;
@@ -107,6 +117,7 @@ public final class RepairService implements AutoCloseable {
   private Progress announcedProgress;
   private boolean evacuating;
   private boolean excluded;
+  private Set<Long> copiedApplicationIds = Set.of();
   private boolean retryScheduled;
   private boolean hiddenRetryScheduled;
   private long hiddenRetrySeconds = MIN_HIDDEN_RETRY_SECONDS;
@@ -138,7 +149,8 @@ public final class RepairService implements AutoCloseable {
     this.counters = counters;
     this.onSettled = onSettled;
     this.scope =
-        new Scope(accountedMap == null ? ClusterMap.EMPTY : accountedMap, false, false, false);
+        new Scope(
+            accountedMap == null ? ClusterMap.EMPTY : accountedMap, false, false, false, Set.of());
     this.announcedProgress = getProgress();
     CopyThrottle throttle =
         new CopyThrottle(
@@ -210,6 +222,21 @@ public final class RepairService implements AutoCloseable {
               // The passes may have accepted fewer copies than a decommission needs.
               selector.markAllGroups(Cause.MISPLACEMENT);
             }
+            updateGroups();
+          }
+        });
+  }
+
+  /**
+   * Gives the blocks with disk durability of {@code applicationIds} a copy in another domain. Later
+   * appends get none, so the server must have drained.
+   */
+  public void setCopiedApplicationIds(Set<Long> applicationIds) {
+    loop.execute(
+        () -> {
+          if (!copiedApplicationIds.equals(applicationIds)) {
+            copiedApplicationIds = applicationIds;
+            selector.markMatchingGroups(this::needsOutageCopy);
             updateGroups();
           }
         });
@@ -291,7 +318,8 @@ public final class RepairService implements AutoCloseable {
         // Unlisted blocks have no known size.
         Math.max(totals.hiddenBytes(), current.mayHaveUnlistedLastCopy ? 1 : 0),
         current.leaving,
-        current.evacuating);
+        current.evacuating,
+        current.copiedApplicationIds);
   }
 
   @Override
@@ -302,6 +330,11 @@ public final class RepairService implements AutoCloseable {
 
   private @Nullable Member findSelf() {
     return excluded ? NON_MEMBER : clusterMap.findMember(serverId);
+  }
+
+  private boolean needsOutageCopy(StoredGroup group) {
+    return group.placement().durability() == Durability.DISK
+        && copiedApplicationIds.contains(group.applicationId());
   }
 
   private void scheduleTick() {
@@ -325,7 +358,13 @@ public final class RepairService implements AutoCloseable {
     }
     leaving = evacuating || self.status() == Member.Status.DECOMMISSIONING;
     selector.update(clusterMap, self.serverId(), leaving);
-    scope = new Scope(clusterMap, leaving, evacuating, selector.mayHaveUnlistedLastCopy());
+    scope =
+        new Scope(
+            clusterMap,
+            leaving,
+            evacuating,
+            selector.mayHaveUnlistedLastCopy(),
+            copiedApplicationIds);
     announceProgress();
     startPasses();
   }
@@ -360,7 +399,15 @@ public final class RepairService implements AutoCloseable {
       runningPassCount++;
       counters.add(Counter.CHECKED_GROUPS, 1);
       ClusterMap map = clusterMap;
-      new GroupRepair(context, pass, map, self, leaving, evacuating, registered)
+      new GroupRepair(
+              context,
+              pass,
+              map,
+              self,
+              leaving,
+              evacuating,
+              registered,
+              needsOutageCopy(pass.getGroup()))
           .run()
           .thenAcceptAsync(result -> selector.finishPass(pass, result, map, self.serverId()), loop)
           .whenCompleteAsync((ignored, failure) -> endPass(pass, failure), loop);

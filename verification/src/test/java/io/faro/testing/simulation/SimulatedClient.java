@@ -33,14 +33,15 @@ final class SimulatedClient {
   private final SimulatedCluster cluster;
 
   SimulatedClient(SimulatedCluster cluster, String name) {
+    this(cluster, name, ClientSettings.DEFAULTS);
+  }
+
+  SimulatedClient(SimulatedCluster cluster, String name, ClientSettings settings) {
     this.cluster = cluster;
     this.process = new SimulatedProcess(cluster.scheduler, name);
     this.client =
         new FaroClient(
-            process,
-            cluster.network.attach(process),
-            process.newEventLoop("client"),
-            ClientSettings.DEFAULTS);
+            process, cluster.network.attach(process), process.newEventLoop("client"), settings);
   }
 
   Application registerApplication(SimulatedCluster target) {
@@ -94,7 +95,7 @@ final class SimulatedClient {
     return readBatches(client.newReader(handle, request), new StringBuilder());
   }
 
-  private static CompletableFuture<String> readBatches(ShuffleReader reader, StringBuilder text) {
+  static CompletableFuture<String> readBatches(ShuffleReader reader, StringBuilder text) {
     return reader
         .readBatch()
         .thenCompose(
