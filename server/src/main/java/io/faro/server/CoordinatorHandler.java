@@ -189,6 +189,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setResumeCount(state.stopToken.getResumeCount())
             .setDrained(drain.getState() == State.DRAINED || drain.getState() == State.EXITING)
             .setLossCount(state.storeEvents.getLossCount());
+    ObjectTier tier = state.store.getObjectTier();
+    if (tier != null) {
+      request.addAllOwnerIds(tier.listOwnerIds());
+    }
     if (withInventory) {
       request.setInventory(state.handlers.applications.takeInventory());
     }
@@ -201,6 +205,10 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     state.stopToken.markReported(request.getResumeCount());
     fleetDirtyFraction = response.getFleetDirtyFraction();
     fleetSampleAge = 0;
+    ObjectTier tier = state.store.getObjectTier();
+    if (tier != null) {
+      tier.addOwnerIds(response.getOwnerIdsList());
+    }
     ClusterMap map =
         ProtoConversions.applyMapUpdate(state.getClusterMap(), response.getMemberList());
     // The object tier must know the level before it learns from the map what it inherits.

@@ -38,6 +38,12 @@ public interface ObjectTier {
 
   void setPeers(Peers peers);
 
+  /** Returns the {@link io.faro.core.OwnerIds} that this process knows, for the leader. */
+  List<Long> listOwnerIds();
+
+  /** Adds the leader's owner ids. Objects with any other one are deleted only after hours. */
+  void addOwnerIds(List<Long> ids);
+
   /** Read it before {@link #listKeys}, which then includes every upload that has ended. */
   boolean isUploading(GroupKey group);
 

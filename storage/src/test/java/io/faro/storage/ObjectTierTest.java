@@ -28,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatcher {
+  private static final long OWNER_ID = 7;
   private static final GroupKey GROUP =
       new GroupKey(SHUFFLE.applicationId(), getPlacement(SHUFFLE));
 
@@ -253,6 +254,23 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
   }
 
   @Test
+  void defersADeletionUntilItKnowsTheOwnerId() {
+    openServer(1);
+    appendAttempts(SHUFFLE, 0, 20);
+    uploadGroup();
+    restart();
+    getTier().addOwnerIds(List.of(OWNER_ID + 1));
+
+    store.deleteApplication(SHUFFLE.applicationId());
+    waitForTicks(10);
+    assertThat(bucket).isNotEmpty();
+    assertThat(store.getStatistics().objects().pendingDeletionCount()).isOne();
+
+    getTier().addOwnerIds(List.of(OWNER_ID));
+    waitUntil(bucket::isEmpty);
+  }
+
+  @Test
   void doesNotCountAnObjectAsLostThatAPeerHasDeletedWithItsAttempts() {
     openServer(1);
     appendAttempts(SHUFFLE, 0, 1);
@@ -352,6 +370,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     open();
     store.assignIdentity(new ServerIdentity("cluster", serverId)).join();
     store.raiseFeatureLevel(FeatureLevel.V0_3_0).join();
+    getTier().addOwnerIds(List.of(OWNER_ID));
   }
 
   private void replaceServer(int serverId) throws IOException {

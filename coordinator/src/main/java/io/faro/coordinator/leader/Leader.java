@@ -25,6 +25,7 @@ import io.faro.coordinator.upgrade.UpcomingServers;
 import io.faro.coordinator.upgrade.UpgradeCommands;
 import io.faro.coordinator.upgrade.UpgradeController;
 import io.faro.core.Hashing;
+import io.faro.core.OwnerIds;
 import io.faro.core.runtime.EventLoop;
 import io.faro.core.runtime.Platform;
 import io.faro.transport.auth.KeyRing;
@@ -50,6 +51,7 @@ import java.util.Comparator;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /**
  * The coordinator logic during one term of leadership. It starts from the committed state and is
@@ -76,6 +78,8 @@ final class Leader {
   private final CoordinatorGroup group;
   private final FeatureLevels featureLevels;
   private final ServerRegistrar registrar;
+  private final RandomGenerator random;
+  private final OwnerIds ownerIds = new OwnerIds();
   private FleetLoad fleetLoad;
   private boolean advanceScheduled;
 
@@ -89,6 +93,7 @@ final class Leader {
       CoordinatorGroup group) {
     this.loop = loop;
     this.group = group;
+    random = platform.getRandom();
     clock = new LeaderClock(platform);
     writer = new StateWriter(log, loop);
     state = writer.getState();
@@ -177,6 +182,11 @@ final class Leader {
         .tenants
         .findWeightsUpdate(request.getTenantWeightsHash())
         .ifPresent(response::setTenantWeights);
+    if (registration.getObjectStoreHash() != 0) {
+      ownerIds.addAll(request.getOwnerIdsList());
+      ownerIds.getOrCreateId(random);
+      response.addAllOwnerIds(ownerIds.toList());
+    }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
     upgradeController.findSuccessorOrder(server).ifPresent(response::setSuccessorOrder);
     upgradeController.findOutageReadBytes(server).ifPresent(response::setOutageReadBytes);

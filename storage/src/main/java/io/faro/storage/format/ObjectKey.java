@@ -12,9 +12,10 @@ import java.util.regex.Pattern;
  * The key of an object, which holds the index and then the blocks of one run. The key contains the
  * run's descriptor, so a listing is a complete manifest, and cannot disagree with the objects.
  *
+ * @param ownerId one of the {@link io.faro.core.OwnerIds} of the uploader's cluster
  * @param run its id is random, and only makes the key unique
  */
-public record ObjectKey(String clusterId, int uploaderId, RunDescriptor run) {
+public record ObjectKey(String clusterId, int uploaderId, long ownerId, RunDescriptor run) {
   private static final int MAGIC = 0xFA20_4F42;
   private static final Pattern KEY = Pattern.compile("([^/]+)/(\\d{1,10})/[-\\d]+\\.([-\\w]+)");
 
@@ -36,17 +37,25 @@ public record ObjectKey(String clusterId, int uploaderId, RunDescriptor run) {
     }
     try {
       ByteBuffer encoded = ByteBuffer.wrap(Base64.getUrlDecoder().decode(matcher.group(3)));
-      RunDescriptor run = Formats.decode(encoded, MAGIC, 0, RunDescriptor::decode);
-      return Optional.of(new ObjectKey(matcher.group(1), Integer.parseInt(matcher.group(2)), run))
-          .filter(parsed -> parsed.format().equals(key));
+      int uploaderId = Integer.parseInt(matcher.group(2));
+      ObjectKey decoded =
+          Formats.decode(
+              encoded,
+              MAGIC,
+              0,
+              body ->
+                  new ObjectKey(
+                      matcher.group(1), uploaderId, body.getLong(), RunDescriptor.decode(body)));
+      return Optional.of(decoded).filter(parsed -> parsed.format().equals(key));
     } catch (CorruptDataException | IllegalArgumentException | UnsupportedFormatException e) {
       return Optional.empty();
     }
   }
 
   public String format() {
-    ByteBuffer encoded = Formats.allocate(MAGIC, FeatureLevel.V0_3_0, RunDescriptor.BYTES);
-    run.encode(encoded);
+    ByteBuffer encoded =
+        Formats.allocate(MAGIC, FeatureLevel.V0_3_0, Long.BYTES + RunDescriptor.BYTES);
+    run.encode(encoded.putLong(ownerId));
     return formatServerPrefix(clusterId, uploaderId)
         + run.applicationId()
         + "-"

@@ -19,9 +19,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Adds a reference to each object that this server, or one whose heir it is, has uploaded. That
- * serves the objects of a lost server, and also removes orphans: a sweep deletes nothing, but the
- * next inventory lists what it has found, and the coordinator answers with the deletions. Call it
- * with the store lock held.
+ * serves the objects of a lost server, and also removes orphans: a sweep deletes only {@linkplain
+ * ClusterProbe probes}, but the next inventory lists what it has found, and the coordinator answers
+ * with the deletions. Call it with the store lock held.
  */
 final class ObjectSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectSweeper.class);
@@ -33,7 +33,7 @@ final class ObjectSweeper {
    */
   private static final int MIN_INTERVAL_TICKS = 20;
 
-  private static final int MAX_INTERVAL_TICKS = 600;
+  static final int MAX_INTERVAL_TICKS = 600;
   private static final int RETRY_TICKS = 4;
 
   private record Inheritance(IntPredicate isInherited, long mapVersion, long removalVersion) {}
@@ -42,6 +42,7 @@ final class ObjectSweeper {
   private final Catalog catalog;
   private final ObjectStore objects;
   private final ReferenceTable references;
+  private final ObjectDeleter deleter;
   private final RunReleaser releaser;
   private final Executor executor;
   private @Nullable Inheritance inheritance;
@@ -64,12 +65,14 @@ final class ObjectSweeper {
       Catalog catalog,
       ObjectStore objects,
       ReferenceTable references,
+      ObjectDeleter deleter,
       RunReleaser releaser,
       Executor executor) {
     this.context = context;
     this.catalog = catalog;
     this.objects = objects;
     this.references = references;
+    this.deleter = deleter;
     this.releaser = releaser;
     this.executor = executor;
   }
@@ -170,6 +173,7 @@ final class ObjectSweeper {
         .thenComposeAsync(
             page -> {
               List<String> names = page.entries().stream().map(ObjectStore.Entry::key).toList();
+              context.lock.run(() -> deleter.deleteProbes(names));
               List<ObjectKey> keys =
                   names.stream().flatMap(name -> ObjectKey.parse(name).stream()).toList();
               return context

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.faro.core.Durability;
 import io.faro.core.FeatureLevel;
-import io.faro.core.runtime.Futures;
 import io.faro.storage.RepairTable;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.StorageException;
@@ -16,17 +15,12 @@ import io.faro.storage.context.StoreContext;
 import io.faro.storage.disk.DiskSet;
 import io.faro.storage.format.ObjectKey;
 import io.faro.storage.format.RunDescriptor;
-import io.faro.storage.object.ObjectStore;
 import io.faro.storage.write.Checkpointer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The objects that a store references. One enters the catalog only when a disk has recorded it, and
@@ -34,21 +28,16 @@ import org.slf4j.LoggerFactory;
  * of its application. Call it with the store lock held.
  */
 final class ReferenceTable {
-  private static final Logger LOG = LoggerFactory.getLogger(ReferenceTable.class);
-
   private final StoreContext context;
   private final Catalog catalog;
   private final DiskSet disks;
   private final Checkpointer checkpointer;
-  private final ObjectStore objects;
+  private final ObjectDeleter deleter;
   private final ReferenceFile file;
   private final Map<String, Run> runsByKey = new LinkedHashMap<>();
   private final List<List<String>> recordingKeys = new ArrayList<>();
-  private final Set<String> deletedKeys = new LinkedHashSet<>();
   private long referencedBytes;
   private long ownBytes;
-  private boolean deleting;
-  private boolean deletionFailing;
 
   /** Whether the files may have references that were deleted. */
   private boolean fileOutdated;
@@ -60,13 +49,14 @@ final class ReferenceTable {
       Catalog catalog,
       DiskSet disks,
       Checkpointer checkpointer,
-      ObjectStore objects) {
+      ObjectDeleter deleter,
+      String uri) {
     this.context = context;
     this.catalog = catalog;
     this.disks = disks;
     this.checkpointer = checkpointer;
-    this.objects = objects;
-    this.file = new ReferenceFile(context, disks, objects.getUri(), this::listKeys);
+    this.deleter = deleter;
+    this.file = new ReferenceFile(context, disks, uri, this::listKeys);
     this.lastRewriteNanos = context.platform.getNanoTime();
   }
 
@@ -110,8 +100,11 @@ final class ReferenceTable {
             .count();
   }
 
-  long getPendingDeletionCount() {
-    return deletedKeys.size();
+  /** Returns the key for a new object with {@code run}. */
+  ObjectKey createKey(RunDescriptor run) {
+    ServerIdentity identity = getIdentity();
+    return new ObjectKey(
+        identity.clusterId(), identity.serverId(), deleter.getOrCreateOwnerId(), run);
   }
 
   /** Adds the references that a start has found. */
@@ -161,7 +154,6 @@ final class ReferenceTable {
   }
 
   void tick() {
-    startDeletion();
     long ageNanos = context.platform.getNanoTime() - lastRewriteNanos;
     if ((fileOutdated && ageNanos >= context.settings.checkpointInterval().toNanos())
         || (!runsByKey.isEmpty() && !file.coversAllDisks())) {
@@ -186,7 +178,7 @@ final class ReferenceTable {
   }
 
   boolean isNew(String key) {
-    return !runsByKey.containsKey(key) && !deletedKeys.contains(key);
+    return !runsByKey.containsKey(key) && !deleter.isPending(key);
   }
 
   private List<String> listKeys() {
@@ -230,36 +222,8 @@ final class ReferenceTable {
     context.lostObjectCount.add(run.getDamage() == Run.Damage.LOST ? sign : 0);
   }
 
-  /** The queue is not stored: the next sweep of the uploader or of its heir finds the object. */
   private void queueDeletion(String key) {
-    deletedKeys.add(key);
+    deleter.deleteObject(key);
     fileOutdated = true;
-  }
-
-  private void startDeletion() {
-    if (deleting || deletedKeys.isEmpty()) {
-      return;
-    }
-    deleting = true;
-    List<String> keys = deletedKeys.stream().limit(ObjectStore.MAX_KEY_COUNT).toList();
-    context.lock.defer(
-        () ->
-            objects
-                .delete(keys)
-                .whenComplete(
-                    (ignored, failure) ->
-                        context.lock.run(
-                            () -> {
-                              deleting = false;
-                              if (failure == null) {
-                                keys.forEach(deletedKeys::remove);
-                                startDeletion();
-                              } else if (!deletionFailing) {
-                                LOG.warn(
-                                    "Retrying the deletion of objects: {}",
-                                    Futures.describeFailure(failure));
-                              }
-                              deletionFailing = failure != null;
-                            })));
   }
 }

@@ -38,6 +38,7 @@ public final class StoreObjectTier implements ObjectTier {
   private final Flusher flusher;
   private final String uri;
   private final Executor executor;
+  private final ObjectDeleter deleter;
   private final ReferenceTable references;
   private final RunReleaser releaser;
   private final ObjectSweeper sweeper;
@@ -60,10 +61,11 @@ public final class StoreObjectTier implements ObjectTier {
     this.flusher = flusher;
     uri = objects.getUri();
     executor = context.platform.newBlockingExecutor("object-tier", THREAD_COUNT);
-    references = new ReferenceTable(context, catalog, disks, checkpointer, objects);
+    deleter = new ObjectDeleter(context, objects, disks::getIdentity);
+    references = new ReferenceTable(context, catalog, disks, checkpointer, deleter, uri);
     ObjectBuilder builder = new ObjectBuilder(context, reader, executor);
     releaser = new RunReleaser(context, catalog, references, builder, executor);
-    sweeper = new ObjectSweeper(context, catalog, objects, references, releaser, executor);
+    sweeper = new ObjectSweeper(context, catalog, objects, references, deleter, releaser, executor);
     uploader =
         new Uploader(
             context,
@@ -86,6 +88,16 @@ public final class StoreObjectTier implements ObjectTier {
   @Override
   public void setPeers(Peers peers) {
     uploader.setPeers(peers);
+  }
+
+  @Override
+  public List<Long> listOwnerIds() {
+    return context.lock.call(deleter::listOwnerIds);
+  }
+
+  @Override
+  public void addOwnerIds(List<Long> ids) {
+    context.lock.run(() -> deleter.addOwnerIds(ids));
   }
 
   @Override
@@ -142,6 +154,7 @@ public final class StoreObjectTier implements ObjectTier {
 
   /** Call it once a maintenance interval, unless another process uses the store. */
   public void tick() {
+    deleter.tick();
     references.tick();
     sweeper.tick();
     uploader.tick();
@@ -182,7 +195,7 @@ public final class StoreObjectTier implements ObjectTier {
         releaser.getReleasedBytes(),
         context.objectReadBytes.sum(),
         references.countLostObjects(),
-        references.getPendingDeletionCount());
+        deleter.getPendingCount());
   }
 
   private CompletableFuture<UploadResult> uploadObject(Group group) {

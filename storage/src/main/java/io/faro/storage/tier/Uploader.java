@@ -7,7 +7,6 @@ import io.faro.core.runtime.Futures;
 import io.faro.storage.GroupKey;
 import io.faro.storage.ObjectTier.Peers;
 import io.faro.storage.ObjectTier.UploadResult;
-import io.faro.storage.ServerIdentity;
 import io.faro.storage.StorageException;
 import io.faro.storage.catalog.Group;
 import io.faro.storage.catalog.Run;
@@ -205,8 +204,7 @@ final class Uploader {
   }
 
   private CompletableFuture<Void> storeObject(BuiltObject object) {
-    ServerIdentity identity = context.lock.call(references::getIdentity);
-    ObjectKey key = new ObjectKey(identity.clusterId(), identity.serverId(), object.run());
+    ObjectKey key = context.lock.call(() -> references.createKey(object.run()));
     int byteCount = object.content().remaining();
     return objects
         .put(key.format(), ObjectContent.wrap(object.content()))

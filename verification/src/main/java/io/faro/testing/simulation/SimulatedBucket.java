@@ -86,7 +86,10 @@ final class SimulatedBucket {
     BlockIndex entries = new BlockIndex();
     objects.forEach(
         (name, content) -> {
-          ObjectKey key = ObjectKey.parse(name).orElseThrow();
+          ObjectKey key = ObjectKey.parse(name).orElse(null);
+          if (key == null) {
+            return;
+          }
           ByteBuffer bytes = ByteBuffer.wrap(content);
           for (int offset = key.run().indexBytes();
               key.getShuffle().equals(shuffle) && offset < content.length;

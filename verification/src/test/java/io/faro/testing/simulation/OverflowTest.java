@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.faro.client.Application;
 import io.faro.client.DataLossException;
 import io.faro.client.DataUnavailableException;
 import io.faro.client.MapWriter;
@@ -12,10 +11,8 @@ import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
-import io.faro.testing.support.Scheduler;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.ProtoConversions;
-import io.faro.transport.proto.DecommissionServerRequest;
 import io.faro.transport.proto.RemoveServerRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +25,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters whose disks overflow to an object store. */
 class OverflowTest extends SimulationTestBase {
@@ -80,14 +76,15 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void uploadsEachBlockOnceAndFreesBothReplicas() {
-    Fixture fixture = new Fixture(4);
+    OverflowFixture fixture = new OverflowFixture(4);
     fixture.writeShuffles(20, Durability.REPLICATED);
 
     fixture.uploadEverything();
 
     for (SimulatedClient.Shuffle shuffle : fixture.shuffles) {
       long blockBytes = fixture.bucket.listBlocks(shuffle.handle().getKey()).sumBlockLengths();
-      assertThat(blockBytes).isBetween((long) Fixture.TEXT_LENGTH, Fixture.TEXT_LENGTH * 11L / 10);
+      assertThat(blockBytes)
+          .isBetween((long) OverflowFixture.TEXT_LENGTH, OverflowFixture.TEXT_LENGTH * 11L / 10);
     }
     assertThat(fixture.sumReferenceCounts())
         .isGreaterThanOrEqualTo(2L * fixture.bucket.objects.size());
@@ -96,7 +93,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void readsThroughTheOtherReferenceWhileAnyOneServerIsDown() {
-    Fixture fixture = new Fixture(3);
+    OverflowFixture fixture = new OverflowFixture(3);
     fixture.writeShuffles(6, Durability.REPLICATED);
     fixture.uploadEverything();
 
@@ -111,7 +108,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void readsAllPartitionsOfAnObjectThroughOneHolder() {
-    Fixture fixture = new Fixture(2);
+    OverflowFixture fixture = new OverflowFixture(2);
     SimulatedCluster cluster = fixture.cluster;
     ShuffleHandle planned =
         fixture.application.registerShuffle(new ShuffleSpec(0, 16, 0, Durability.REPLICATED));
@@ -140,7 +137,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void servesTheSingleCopiesOfADeadServerBeforeItsRemoval() {
-    Fixture fixture = new Fixture(3);
+    OverflowFixture fixture = new OverflowFixture(3);
     fixture.writeShuffles(9, Durability.DISK);
     fixture.uploadEverything();
 
@@ -155,7 +152,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void decommissionsBothHoldersWithoutCopyingABlock() {
-    Fixture fixture = new Fixture(2);
+    OverflowFixture fixture = new OverflowFixture(2);
     SimulatedCluster cluster = fixture.cluster;
     List<SimulatedServer> leaving = cluster.getServers();
     leaving.forEach(server -> server.limitDiskSpace(1L << 30));
@@ -182,13 +179,14 @@ class OverflowTest extends SimulationTestBase {
       assertThat(server.getStatistics().objects().objectCount())
           .isEqualTo(fixture.bucket.objects.size());
     }
-    assertThat(fixture.bucket.getUploadedBytes()).isLessThan(6L * Fixture.TEXT_LENGTH * 11 / 10);
+    assertThat(fixture.bucket.getUploadedBytes())
+        .isLessThan(6L * OverflowFixture.TEXT_LENGTH * 11 / 10);
     fixture.checkShuffles();
   }
 
   @Test
   void reportsNoLossWhileAnHeirCannotListTheObjects() {
-    Fixture fixture = new Fixture(2);
+    OverflowFixture fixture = new OverflowFixture(2);
     fixture.writeShuffles(1, Durability.REPLICATED);
     fixture.uploadEverything();
 
@@ -201,7 +199,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void selectsTheHeirAmongTheServersWithTheObjectStore() {
-    Fixture fixture = new Fixture(6);
+    OverflowFixture fixture = new OverflowFixture(6);
     List<SimulatedServer> servers = fixture.cluster.getServers();
     fixture.removeObjectStore(servers.subList(3, 6));
     fixture.writeShuffles(18, Durability.DISK);
@@ -220,7 +218,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void finishesRepairWithoutAPeerThatHasTheObjectStore() {
-    Fixture fixture = new Fixture(3);
+    OverflowFixture fixture = new OverflowFixture(3);
     List<SimulatedServer> servers = fixture.cluster.getServers();
     fixture.removeObjectStore(servers.subList(1, 3));
     fixture.writeShuffles(6, Durability.REPLICATED);
@@ -241,7 +239,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void decommissionCopiesBlocksToPeersWithoutTheObjectStore() {
-    Fixture fixture = new Fixture(3);
+    OverflowFixture fixture = new OverflowFixture(3);
     SimulatedCluster cluster = fixture.cluster;
     SimulatedServer leaving = cluster.getServers().get(0);
     fixture.removeObjectStore(cluster.getServers().subList(1, 3));
@@ -259,7 +257,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void reportsAnOutageAsUnavailableAndAMissingObjectAsALoss() {
-    Fixture fixture = new Fixture(3);
+    OverflowFixture fixture = new OverflowFixture(3);
     fixture.writeShuffles(1, Durability.REPLICATED);
     fixture.uploadEverything();
 
@@ -277,7 +275,7 @@ class OverflowTest extends SimulationTestBase {
 
   @Test
   void deletesNothingWithoutTheCoordinatorsOrOfAnotherCluster() {
-    Fixture fixture = new Fixture(3);
+    OverflowFixture fixture = new OverflowFixture(3);
     SimulatedCluster cluster = fixture.cluster;
     fixture.writeShuffles(3, Durability.REPLICATED);
     fixture.uploadEverything();
@@ -291,7 +289,7 @@ class OverflowTest extends SimulationTestBase {
             cluster.keyRing,
             "other-");
     other.waitUntilHealthy();
-    Fixture otherFixture = new Fixture(other);
+    OverflowFixture otherFixture = new OverflowFixture(other, "executor");
     otherFixture.writeShuffles(3, Durability.REPLICATED);
     otherFixture.uploadEverything();
     other.await("the end", otherFixture.application.end());
@@ -303,43 +301,12 @@ class OverflowTest extends SimulationTestBase {
     fixture.checkShuffles();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a known issue; see journal/object-tier-checks.md",
-      withExceptions = AssertionError.class)
-  void clusterFromACopyOfTheCoordinatorsDeletesNoObjectOfTheOriginal() {
-    Fixture fixture = new Fixture(2);
-    SimulatedCluster cluster = fixture.cluster;
-    fixture.writeShuffles(1, Durability.REPLICATED);
-    fixture.uploadEverything();
-    SimulatedCluster copy =
-        new SimulatedCluster(
-            cluster.scheduler,
-            Topology.withoutRacks(0),
-            fixture.bucket,
-            cluster.network,
-            cluster.keyRing,
-            "copy-");
-    copy.coordinators.restartFrom(cluster.coordinators.takeSnapshot());
-    copy.addServer();
-    cluster.scheduler.runFor(Duration.ofMinutes(2));
-
-    for (SimulatedServer server : cluster.getServers()) {
-      copy.call(
-          AdminMethods.REMOVE_SERVER,
-          RemoveServerRequest.newBuilder().setServer(server.getName()).setForce(true).build());
-    }
-    cluster.scheduler.runFor(Duration.ofMinutes(12));
-
-    assertThat(fixture.bucket.objects).isNotEmpty();
-  }
-
   /**
    * Writes, uploads, replaces every server, reads and deletes. Server {@code crashIndex}, in the
    * order of their starts, crashes before its step {@code crashStep}. Returns the step counts.
    */
   private static List<Long> runLifeCycle(int crashIndex, long crashStep, boolean losesPower) {
-    Fixture fixture = new Fixture(2);
+    OverflowFixture fixture = new OverflowFixture(2);
     List<SimulatedServer> servers = new ArrayList<>();
     List<Long> firstSteps = new ArrayList<>();
     Consumer<SimulatedServer> armServer =
@@ -369,118 +336,5 @@ class OverflowTest extends SimulationTestBase {
     return IntStream.range(0, servers.size())
         .mapToObj(index -> servers.get(index).getStepCount() - firstSteps.get(index))
         .toList();
-  }
-
-  /** A cluster whose object store does not fail, and the shuffles of one application. */
-  private static final class Fixture {
-    static final int TEXT_LENGTH = 20_000;
-
-    final SimulatedCluster cluster;
-    final SimulatedBucket bucket;
-    final SimulatedClient client;
-    final Application application;
-    final List<SimulatedClient.Shuffle> shuffles = new ArrayList<>();
-
-    Fixture(int serverCount) {
-      this(newCluster(serverCount));
-    }
-
-    Fixture(SimulatedCluster cluster) {
-      this.cluster = cluster;
-      this.bucket = cluster.bucket;
-      this.client = new SimulatedClient(cluster, "executor");
-      this.application = client.registerApplication(cluster);
-    }
-
-    private static SimulatedCluster newCluster(int serverCount) {
-      Scheduler scheduler = new Scheduler(1);
-      SimulatedBucket bucket = new SimulatedBucket(scheduler);
-      bucket.failureProbability = 0;
-      SimulatedCluster cluster =
-          new SimulatedCluster(scheduler, Topology.withoutRacks(serverCount), bucket);
-      cluster.waitUntilHealthy();
-      return cluster;
-    }
-
-    void writeShuffles(int shuffleCount, Durability durability) {
-      for (int shuffleId = 0; shuffleId < shuffleCount; shuffleId++) {
-        ShuffleSpec spec = new ShuffleSpec(shuffleId, 1, 0, durability);
-        shuffles.add(client.writeShuffle(application.registerShuffle(spec), createText(shuffleId)));
-      }
-    }
-
-    void checkShuffles() {
-      for (SimulatedClient.Shuffle shuffle : shuffles) {
-        assertThat(client.readShuffle(shuffle))
-            .isEqualTo(createText(shuffle.handle().getKey().shuffleId()));
-      }
-    }
-
-    /** Takes the disks' space away until they hold no block. */
-    void uploadEverything() {
-      uploadEverything(cluster.getServers());
-    }
-
-    void uploadEverything(List<SimulatedServer> servers) {
-      cluster.scheduler.runFor(Duration.ofSeconds(61));
-      servers.forEach(server -> server.limitDiskSpace(0));
-      cluster.pollUntilClear(
-          () ->
-              servers.stream()
-                      .allMatch(server -> server.getDisks().computeUsedBytes(".segment") == 0)
-                  ? ""
-                  : "a server keeps segments");
-      cluster.getServers().forEach(server -> server.limitDiskSpace(1L << 30));
-      cluster.waitUntilHealthy();
-    }
-
-    /** Restarts {@code servers} without the object store, and gives all servers large disks. */
-    void removeObjectStore(List<SimulatedServer> servers) {
-      cluster.getServers().forEach(server -> server.limitDiskSpace(1L << 30));
-      for (SimulatedServer server : servers) {
-        server.removeObjectStoreAtNextStart();
-        cluster.stopServer(server);
-        cluster.waitUntilHealthy();
-      }
-    }
-
-    /** Destroys every server, and removes them all before an heir could see one of them dead. */
-    void replaceAllServers(Consumer<SimulatedServer> onAdded, Runnable beforeRemoval) {
-      List<SimulatedServer> destroyed = cluster.getServers();
-      List<SimulatedServer> added = List.of(cluster.addServer(), cluster.addServer());
-      cluster.waitUntilHealthy();
-      added.forEach(onAdded);
-      destroyed.forEach(SimulatedServer::destroy);
-      beforeRemoval.run();
-      destroyed.forEach(cluster::removeServer);
-    }
-
-    boolean decommission(SimulatedServer server) {
-      return cluster
-          .call(
-              AdminMethods.DECOMMISSION_SERVER,
-              DecommissionServerRequest.newBuilder().setServer(server.getName()).build())
-          .getDecommissioned();
-    }
-
-    long sumReferenceCounts() {
-      return cluster.getServers().stream()
-          .mapToLong(server -> server.getStatistics().objects().objectCount())
-          .sum();
-    }
-
-    void waitUntilDeleted(List<SimulatedClient.Shuffle> deleted) {
-      cluster.pollUntilClear(
-          Duration.ofMinutes(1),
-          () ->
-              deleted.stream()
-                      .allMatch(shuffle -> bucket.listBlocks(shuffle.handle().getKey()).size() == 0)
-                  ? ""
-                  : "objects remain");
-    }
-
-    private static String createText(int shuffleId) {
-      return "%05d".formatted(shuffleId).repeat(TEXT_LENGTH / 5);
-    }
   }
 }
