@@ -10,11 +10,8 @@ import io.faro.cli.config.PropertiesFiles;
 import io.faro.cli.local.LocalCluster;
 import io.faro.cli.local.LocalClusterSpec;
 import io.faro.cli.local.LocalNode;
-import io.faro.coordinator.CoordinatorProcess;
-import io.faro.coordinator.config.CoordinatorOptions;
 import io.faro.core.Address;
 import io.faro.core.LocalFiles;
-import io.faro.core.config.Configuration;
 import io.faro.testing.harness.Nodes;
 import io.faro.transport.AdminMethods;
 import io.faro.transport.Methods;
@@ -130,7 +127,7 @@ class CoordinatorGroupIT {
     LocalNode lagging = secondFollower;
     Path backup = directory.resolve("backup");
     Nodes.killAndHold(restored);
-    copyDirectory(getDataDirectory(restored), backup);
+    Nodes.copyDirectory(getDataDirectory(restored), backup);
     restored.release();
     waitForGroup(3);
     Nodes.killAndHold(lagging);
@@ -165,7 +162,7 @@ class CoordinatorGroupIT {
     registerApplications();
     Nodes.killAndHold(survivor);
     Path backup = directory.resolve("backup");
-    copyDirectory(getDataDirectory(survivor), backup);
+    Nodes.copyDirectory(getDataDirectory(survivor), backup);
     survivor.release();
     secondFollower.release();
     long lostId = registerApplication();
@@ -182,7 +179,7 @@ class CoordinatorGroupIT {
     assertNoLeaderIsElected();
 
     Nodes.killAndHold(survivor);
-    recover(survivor);
+    Nodes.recoverCoordinator(survivor);
     survivor.release();
     waitForGroup(3);
     assertNoApplicationIsLost();
@@ -315,7 +312,7 @@ class CoordinatorGroupIT {
     waitForRefusal(survivor, "waits for a leader");
     Nodes.killAndHold(survivor);
 
-    assertThat(recover(survivor))
+    assertThat(Nodes.recoverCoordinator(survivor))
         .contains("10 applications", firstFollower.getAddress().toString());
   }
 
@@ -328,12 +325,6 @@ class CoordinatorGroupIT {
 
   private Credential issueCredential() {
     return KeyRing.load(cluster.getDirectory().getClusterKeyFile()).issue(Principal.of(Role.ADMIN));
-  }
-
-  private static String recover(LocalNode node) throws IOException {
-    return CoordinatorProcess.recover(
-        Configuration.parse(
-            PropertiesFiles.read(node.getConfigurationFile()), CoordinatorOptions.ALL));
   }
 
   private static Path findFile(LocalNode node, String name) throws IOException {
@@ -449,16 +440,8 @@ class CoordinatorGroupIT {
   private static void restoreDisk(LocalNode node, Path backup) throws IOException {
     Nodes.killAndHold(node);
     LocalFiles.deleteRecursively(getDataDirectory(node));
-    copyDirectory(backup, getDataDirectory(node));
+    Nodes.copyDirectory(backup, getDataDirectory(node));
     node.release();
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
   }
 
   private static Path getDataDirectory(LocalNode node) {
