@@ -11,6 +11,7 @@ import io.faro.server.metrics.Counters;
 import io.faro.server.push.Forwarder;
 import io.faro.server.push.PushService;
 import io.faro.server.read.ReadService;
+import io.faro.server.read.ReaderMapVersions;
 import io.faro.server.repair.RepairService;
 import io.faro.server.request.ApplicationTable;
 import io.faro.server.request.PhaseState;
@@ -51,6 +52,7 @@ final class RequestHandlers {
   private final Platform platform;
   private final BlockStore store;
   private final long incarnation;
+  private final ReaderMapVersions readerMapVersions = new ReaderMapVersions();
   private volatile List<String> coordinatorAddresses = List.of();
   private volatile EncodedMap encodedMap = new EncodedMap(0, ByteString.EMPTY);
   private volatile OptionalLong confirmationNanos = OptionalLong.empty();
@@ -90,6 +92,7 @@ final class RequestHandlers {
             store,
             phase,
             applications,
+            readerMapVersions,
             counters,
             storeEvents::getRepairEpoch,
             settings.readBufferBytes());
@@ -123,6 +126,7 @@ final class RequestHandlers {
 
   /** Sets the map that clients get when they refresh addresses without a coordinator. */
   void setClusterMap(ClusterMap map) {
+    readerMapVersions.setClusterMap(map);
     encodedMap = new EncodedMap(map.getVersion(), ProtoConversions.encodeClusterMap(map));
   }
 
@@ -143,6 +147,7 @@ final class RequestHandlers {
 
   private void getClusterMap(Call<ClusterMapRequest, ClusterMapResponse> call) {
     ClusterMapRequest request = call.getRequest();
+    readerMapVersions.recordVersion(call.getSession(), request.getKnownVersion());
     // A confirmation follows the map that it confirms, so it is read first.
     OptionalLong confirmation = confirmationNanos;
     EncodedMap current = encodedMap;

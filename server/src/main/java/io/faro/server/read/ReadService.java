@@ -54,6 +54,7 @@ public final class ReadService {
   private final BlockStore store;
   private final PhaseState phase;
   private final ApplicationTable applications;
+  private final ReaderMapVersions mapVersions;
   private final LongSupplier repairEpoch;
   private final ReadAdmission admission;
   private final Executor indexExecutor;
@@ -66,12 +67,14 @@ public final class ReadService {
       BlockStore store,
       PhaseState phase,
       ApplicationTable applications,
+      ReaderMapVersions mapVersions,
       Counters counters,
       LongSupplier repairEpoch,
       long readBufferBytes) {
     this.store = store;
     this.phase = phase;
     this.applications = applications;
+    this.mapVersions = mapVersions;
     this.repairEpoch = repairEpoch;
     this.admission =
         new ReadAdmission(
@@ -108,7 +111,7 @@ public final class ReadService {
             request.getMemoryOnly(),
             safeCopiesOnly,
             call::isCancelled,
-            request.getRemovalMapVersion());
+            mapVersions.getRemovalVersion(call.getSession(), request));
     if (request.getFlush() && !ApplicationTable.isFromApplication(call)) {
       trackRead(
           call,

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.faro.client.DataLossException;
 import io.faro.client.DataUnavailableException;
 import io.faro.client.MapWriter;
@@ -11,15 +12,26 @@ import io.faro.client.ReadRequest;
 import io.faro.client.ShuffleHandle;
 import io.faro.client.ShuffleSpec;
 import io.faro.core.Durability;
+import io.faro.core.block.AttemptSet;
+import io.faro.testing.support.SimulatedProcess;
 import io.faro.transport.AdminMethods;
+import io.faro.transport.Methods;
 import io.faro.transport.ProtoConversions;
+import io.faro.transport.proto.ClusterMapRequest;
+import io.faro.transport.proto.Empty;
+import io.faro.transport.proto.LocateRequest;
+import io.faro.transport.proto.LocateResponse;
 import io.faro.transport.proto.RemoveServerRequest;
+import io.faro.transport.rpc.Notification;
+import io.faro.transport.rpc.RpcClient;
+import io.faro.transport.rpc.RpcConnection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Clusters whose disks overflow to an object store. */
 class OverflowTest extends SimulationTestBase {
   private static final int SEED_COUNT = 12;
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** {@code -Dfaro.crashStepStride=1} crashes at every step. */
   private static final int CRASH_STEP_STRIDE = Integer.getInteger("faro.crashStepStride", 5);
@@ -195,6 +208,49 @@ class OverflowTest extends SimulationTestBase {
     assertThatThrownBy(fixture::checkShuffles).hasCauseInstanceOf(DataUnavailableException.class);
     fixture.bucket.failureProbability = 0;
     fixture.checkShuffles();
+  }
+
+  /** It sends the requests with which a client of 0.2.1 proves a loss. */
+  @Test
+  void heirThatMissedARemovalAnswersAClientOfThePreviousReleaseAsIncomplete() {
+    OverflowFixture fixture = new OverflowFixture(2);
+    SimulatedCluster cluster = fixture.cluster;
+    fixture.writeShuffles(1, Durability.REPLICATED);
+    fixture.uploadEverything();
+    List<SimulatedServer> holders = cluster.getServers();
+    SimulatedServer heir = cluster.addServer();
+    cluster.waitUntilHealthy();
+    ShuffleHandle handle = fixture.shuffles.get(0).handle();
+    SimulatedProcess process = fixture.client.process;
+    RpcConnection connection =
+        cluster.await(
+            "a connection",
+            new RpcClient(process, cluster.network.attach(process), handle::decodeCredential)
+                .connect(heir.getAddress(), Notification.Listener.NONE));
+    LocateRequest request =
+        LocateRequest.newBuilder()
+            .setApplicationId(handle.getKey().applicationId())
+            .addAllPartitionRanges(List.of(0, 1))
+            .setAttempts(ByteString.copyFrom(AttemptSet.ALL.encode()))
+            .setMaxRangeBytes(1 << 20)
+            .build();
+    Supplier<LocateResponse> locate =
+        () -> cluster.await("a locate", connection.call(Methods.LOCATE, request, TIMEOUT));
+    Runnable reconnect = cluster.cutOff(heir, "coordinator");
+    holders.forEach(SimulatedServer::destroy);
+    holders.forEach(cluster::removeServer);
+    assertThat(locate.get().getBlockRanges()).isEmpty();
+    assertThat(locate.get().getIncomplete()).as("before the client knows the removal").isFalse();
+
+    long mapVersion =
+        cluster.call(AdminMethods.GET_STATUS, Empty.getDefaultInstance()).getMapVersion();
+    ClusterMapRequest refresh = ClusterMapRequest.newBuilder().setKnownVersion(mapVersion).build();
+    cluster.await("the map", connection.call(Methods.GET_CLUSTER_MAP, refresh, TIMEOUT));
+
+    assertThat(locate.get().getIncomplete()).isTrue();
+    reconnect.run();
+    cluster.pollUntilClear(() -> locate.get().getIncomplete() ? "the answer is incomplete" : "");
+    assertThat(locate.get().getBlockRanges()).isNotEmpty();
   }
 
   @Test
