@@ -38,11 +38,31 @@ After the changes above, with a corrected script and larger disks for the writes
 
 On real processes, the preflight now refuses the changed endpoint. Reads were then correct through an upgrade, a decommission and an erased server, and the bucket ended empty.
 
-## Open
+## A copy of a cluster
 
-A cluster that is restored from a copy of the coordinators' state has the original's id. With the same bucket and prefix, its servers inherit the original's objects. Once its operator
-removes the original's servers, the leases expire and the objects are deleted. Nothing tells that from a recovery after the loss of every server, in which the deletion is right.
-Only a lease in the bucket could.
+A cluster that is restored from a copy of the coordinators' state has the original's id. With the same bucket and prefix, each cluster's heirs inherited the other's objects, and deleted
+them when the leases of their applications expired. To the copy, that looks like a recovery after the loss of every server, in which the deletion is right.
+
+| Option | Why not, or why |
+|---|---|
+| A new id at `recover` | Copied disks need no `recover`, and a real recovery would keep its objects for ever. |
+| Delete only the objects of servers that this cluster has seen alive | Both clusters have seen a server that was removed before the copy. |
+| A lease in the bucket for each server | Its timeout either delays the deletions after each lost server, or loses the data of a paused original. Idle servers would write for ever. |
+| **An owner id in the key, and a probe for unknown ids** | Chosen. It adds no request while the ids are known. |
+
+The owner id is random. Heartbeats pass it between the servers and the leader, and nothing stores it. So it survives while any one of these processes does, and no copy of disks has it.
+An object with a known id is deleted at once. Any other is still served, but its deletion waits for a probe: the server writes an object among its own, and reads it every 5 minutes.
+To another cluster, that server is a removed one or a namesake, so its next sweep deletes the probe. The deletion proceeds after 72 successful reads, which take 6 hours. No clocks are compared, and
+an outage of the store does not count.
+
+What remains:
+
+- An original that makes no sweep for 6 hours, while the copy reaches the store, cannot be told from a destroyed one.
+- After the leader and all servers were down at once, the earlier objects are deleted 6 hours late. A restart of the probing server starts that time again.
+- Each cluster still references the other's objects, and lists their applications as `(recovered)` until they expire.
+- A snapshot of running machines copies the ids.
+
+`ClusterCopyTest` simulates 6.5 hours of two clusters, a pause of 7 hours with a store outage of 2, and a recovery that ends with an empty bucket. `ClusterCopyIT` runs the first minute on real processes.
 
 ## Replaced tests
 
@@ -51,3 +71,5 @@ Only a lease in the bucket could.
 | `S3OptionsTest.normalizesTheUri`, two patterns of `MonitoringIT`, one message in `ObjectTierTest` | The URI includes the endpoint. |
 | `ObjectTierTest.uploadsNothingBelowTheFeatureLevel` | It gives the store a cluster map before it expects a complete answer. |
 | `StoreFixture.crash` | Each store gets its own allocator. An upload could allocate after the leak check, and its discarded task then failed the next store's check, in the sixth of six runs. Now 40 of 40 pass. |
+| The expected failure `OverflowTest.clusterFromACopyOfTheCoordinatorsDeletesNoObjectOfTheOriginal` | It is now the first test of `ClusterCopyTest`, which runs longer and checks both directions. |
+| `ObjectTierTest.openServer` | It gives the store an owner id, as a leader does. |

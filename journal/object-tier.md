@@ -46,11 +46,13 @@ Without it the decommission test ends with no reference on any member. It does n
 | **One heir lists them** | Chosen. Repair then moves the references to the leading candidates. |
 
 An heir answers `incomplete` until it has listed, or a reader gets a loss error for data that exists (seen with the flag removed). A reader can know of a removal before the heir does, so a locate
-carries the version of the last removal. A client of 0.2.1 sends none: it can report a loss in the second after the removal of a group's last holder, which it would also have done without the tier.
+carries the version of the last removal. A client of 0.2.1 sends none, and could report a loss until the heir's next heartbeat. But before the last pass of its proof, it asks each server for a map
+that is newer than its own. A server now keeps that version for the session, and answers incomplete while its own map is older.
 
 ## Deletion
 
 The sweep deletes nothing. It adds references, the next inventory lists their shuffles, and the coordinator answers with the deletions as for any late block. So there is one path of deletion, with one kind of proof.
+That proof holds only for [this cluster's own objects](object-tier-checks.md#a-copy-of-a-cluster).
 
 A wrong first idea was to delete the object of a failed PUT. It may have been stored, found by a sweep, and become the only copy.
 
