@@ -62,7 +62,7 @@ final class ObjectDeleter implements ClusterProbe.Listener {
   }
 
   long getPendingCount() {
-    return queuedKeys.size() + ownerIdsByDeferredKey.size();
+    return (long) queuedKeys.size() + ownerIdsByDeferredKey.size();
   }
 
   void deleteObject(String key) {
