@@ -16,6 +16,6 @@ a copy of its identity file. The outdated copy is deleted first, which makes roo
 add a disk, drain the only configured one, swap it, restart. On real processes the server then registered as erased, and readers got `DataLossException`.
 
 Heartbeats now carry the directories and whether each was added, and the leader keeps them in the server's record. It refuses a server without an identity that lacks
-an added directory, and names it. With that directory in `data-dirs`, the server starts with its blocks. `EmptyDirectoriesTest.refusesAStartThatOverlooksAnAddedDisk` and
+an added directory, and names it. With that directory in `data-dirs`, the server starts with its blocks. `EmptyDirectoriesTest.refusesAStartThatOmitsAnAddedDisk` and
 `DiskReplacementTest.listsAnAddedDiskUntilItIsDrained` test it. This adds two fields, and some bytes for each disk to each heartbeat.
 It needs one heartbeat to a leader of 0.2.1 after the addition; without one, no surviving state names the directory.

@@ -160,13 +160,14 @@ class FileDescriptorExhaustionIT {
     LocalNode added = cluster.addCoordinator();
     awaitLogMessage(added, "is listening");
     // This directory fails the join until the leader has connected and no descriptor is free.
-    Path obstacle = Files.createDirectory(added.getDataDirectories().get(0).resolve("identity"));
+    Path conflictingDirectory =
+        Files.createDirectory(added.getDataDirectories().get(0).resolve("identity"));
     String addition = "coordinator add " + added.getAddress();
     CompletableFuture<CommandResult> firstAddition = startAdmin(cluster, addition);
     awaitLogMessage(added, "Cannot join");
     exhaustDescriptors(List.of(added));
     awaitLogMessage(added, "Cannot join.*" + CAUSE);
-    Files.delete(obstacle);
+    Files.delete(conflictingDirectory);
     restoreDescriptors(List.of(added));
 
     // The first command may have timed out on a busy machine.

@@ -40,7 +40,7 @@ final class ApplicationActivity {
   private long renewedMillis;
 
   /** On the leader's clock; 0 if this leader has not heard the driver. */
-  private long driverHeardMillis;
+  private long driverContactMillis;
 
   /** From the driver's last renewal. */
   private long committedBytes;
@@ -120,16 +120,16 @@ final class ApplicationActivity {
     renewedMillis = nowMillis;
   }
 
-  void setDriverHeardMillis(long nowMillis) {
-    driverHeardMillis = nowMillis;
+  void setDriverContactMillis(long nowMillis) {
+    driverContactMillis = nowMillis;
   }
 
   void setKeyId(String newKeyId) {
     keyId = newKeyId;
   }
 
-  long getDriverHeardMillis() {
-    return driverHeardMillis;
+  long getDriverContactMillis() {
+    return driverContactMillis;
   }
 
   long getRenewedMillis() {

@@ -148,7 +148,7 @@ public final class Applications {
                 .setUser(Display.sanitize(request.getUser()))
                 .setExternalId(Display.sanitize(request.getExternalId()))
                 .setDiskDurability(request.getDiskDurability()));
-    application.setDriverHeardMillis(clock.getMillis());
+    application.setDriverContactMillis(clock.getMillis());
     return applicationId;
   }
 
@@ -160,7 +160,7 @@ public final class Applications {
       throw newEndFailure(request.getApplicationId());
     }
     application.renewLease(leaseClock.getMillis());
-    application.setDriverHeardMillis(clock.getMillis());
+    application.setDriverContactMillis(clock.getMillis());
     application.setCommittedBytes(request.getCommittedBytes());
     eventReports.addReport(application, request.getEvents());
     deletions.add(application.getId(), request.getDeletionsList());
@@ -451,7 +451,7 @@ public final class Applications {
    * Returns why a restart must wait for a read with disk durability. Otherwise it needs the copies
    * of {@link #listApplicationIdsToCopy}.
    */
-  public Optional<String> findEndangeredRead() {
+  public Optional<String> findDelayedReadBlockingReason() {
     return delayedReads.findBlockingReason();
   }
 

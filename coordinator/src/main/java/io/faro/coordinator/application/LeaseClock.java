@@ -43,13 +43,13 @@ final class LeaseClock {
       return;
     }
     commitPending = true;
-    long heardMillis = clock.getMillis() - getFleetSilenceMillis();
+    long contactMillis = clock.getMillis() - getFleetSilenceMillis();
     writer.runAfterCommit(
         () -> {
           commitPending = false;
-          long stepMillis = heardMillis - confirmedLeaderMillis;
+          long stepMillis = contactMillis - confirmedLeaderMillis;
           if (stepMillis > 0) {
-            confirmedLeaderMillis = heardMillis;
+            confirmedLeaderMillis = contactMillis;
             confirmedMillis += stepMillis > MAX_STEP_MILLIS ? 0 : stepMillis;
           }
         });

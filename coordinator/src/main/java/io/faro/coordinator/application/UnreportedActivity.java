@@ -50,7 +50,7 @@ final class UnreportedActivity {
     expired.removeIf(
         application ->
             usage.getApplicationIds().contains(application.getId())
-                || Math.abs(reportMillis - application.getDriverHeardMillis())
+                || Math.abs(reportMillis - application.getDriverContactMillis())
                     <= getMarginMillis());
   }
 

@@ -90,17 +90,17 @@ final class LockAdmission {
     // A delayed read may be waiting for a stopped server of this lock, which only its owner starts.
     boolean allLive = servers.stream().allMatch(membership::isLive);
     return findFleetBlockingReason(servers)
-        .or(() -> allLive ? findDelayedRead(servers) : Optional.empty());
+        .or(() -> allLive ? findDelayedReadBlockingReason(servers) : Optional.empty());
   }
 
   private boolean interruptsReads(List<ServerRecord> servers, boolean external) {
     return external || !haveReadySuccessors(servers);
   }
 
-  private Optional<String> findDelayedRead(List<ServerRecord> servers) {
+  private Optional<String> findDelayedReadBlockingReason(List<ServerRecord> servers) {
     int domain = servers.get(0).getMember().getDomain();
     return applications
-        .findEndangeredRead()
+        .findDelayedReadBlockingReason()
         .or(
             () ->
                 applications.listApplicationIdsToCopy().stream()
@@ -113,7 +113,7 @@ final class LockAdmission {
   }
 
   private Optional<String> findReadBlockingReason(List<ServerRecord> servers) {
-    return findDelayedRead(servers)
+    return findDelayedReadBlockingReason(servers)
         .or(
             () ->
                 state.getLocks().isEmpty()

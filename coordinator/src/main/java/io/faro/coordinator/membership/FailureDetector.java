@@ -107,7 +107,7 @@ public final class FailureDetector {
   /**
    * Returns whether an earlier leader registered {@code serverId}, and this one has not heard it.
    */
-  boolean isUnheardSinceElection(int serverId) {
+  boolean awaitsFirstHeartbeat(int serverId) {
     return reconnectingServerIds.contains(serverId);
   }
 
@@ -195,7 +195,7 @@ public final class FailureDetector {
   private boolean isReconnecting(ServerRecord server) {
     return !server.getDead()
         && !server.getDrained()
-        && isUnheardSinceElection(Membership.getId(server));
+        && awaitsFirstHeartbeat(Membership.getId(server));
   }
 
   private boolean isOverdue(ServerRecord server) {

@@ -218,7 +218,7 @@ public final class Membership {
    */
   void checkMapVersion(int serverId, long mapVersion) {
     long maxVersion =
-        failureDetector.isUnheardSinceElection(serverId)
+        failureDetector.awaitsFirstHeartbeat(serverId)
             ? baseMapVersion
             : state.getCluster().getMapVersion();
     if (mapVersion > maxVersion) {

@@ -14,7 +14,7 @@ public final class ServerActivity {
 
   private HeartbeatRequest heartbeat = HeartbeatRequest.getDefaultInstance();
   private @Nullable ServerChannel channel;
-  private long lastHeardMillis;
+  private long lastContactMillis;
   private boolean heartbeatRequested;
   private long nextInventoryMillis;
   private long settledMapVersion;
@@ -23,7 +23,7 @@ public final class ServerActivity {
   private double pushBytesPerSecond;
 
   public ServerActivity(long nowMillis, long firstInventoryMillis) {
-    this.lastHeardMillis = nowMillis;
+    this.lastContactMillis = nowMillis;
     this.nextInventoryMillis = firstInventoryMillis;
   }
 
@@ -44,7 +44,7 @@ public final class ServerActivity {
       settledMapVersion = request.getKnownMapVersion();
     }
     channel = requestChannel;
-    lastHeardMillis = nowMillis;
+    lastContactMillis = nowMillis;
     heartbeatRequested = false;
   }
 
@@ -80,7 +80,7 @@ public final class ServerActivity {
   }
 
   long getSilenceMillis(long nowMillis) {
-    long silenceMillis = nowMillis - lastHeardMillis;
+    long silenceMillis = nowMillis - lastContactMillis;
     return channel != null && channel.isOpen()
         ? Math.min(silenceMillis, channel.getIdleMillis())
         : silenceMillis;

@@ -202,7 +202,7 @@ public final class ServerRegistrar {
   private boolean isDisplaced(ServerRecord holder, RegisterServerRequest request) {
     return request.getConfirmedIncarnation()
         && !failureDetector.getActivity(holder).hasHeartbeat()
-        && !failureDetector.isUnheardSinceElection(Membership.getId(holder));
+        && !failureDetector.awaitsFirstHeartbeat(Membership.getId(holder));
   }
 
   /** Returns whether {@code request} has recovered the planned stop of the registered process. */

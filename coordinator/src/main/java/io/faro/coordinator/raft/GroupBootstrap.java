@@ -46,23 +46,23 @@ public final class GroupBootstrap {
       PeerIdentity identity =
           directory.readIdentity().orElseThrow(() -> newMissingStateException(directory));
       new StorageRepair(directory.getGroupDirectory(identity)).truncateOpenSegment(true);
-      StateSnapshot survivor;
+      StateSnapshot recoveredState;
       try (RaftMember member =
           new RaftMember(
               directory,
               identity,
               (peer, method, request) ->
                   CompletableFuture.failedFuture(new IOException("offline")))) {
-        survivor = member.readLatestState();
+        recoveredState = member.readLatestState();
       }
-      if (!ClusterState.fromSnapshot(survivor).hasCluster()) {
+      if (!ClusterState.fromSnapshot(recoveredState).hasCluster()) {
         if (!identity.hasInitialState()) {
           throw newMissingStateException(directory);
         }
-        survivor = identity.getInitialState();
+        recoveredState = identity.getInitialState();
       }
       StateSnapshot recovered =
-          InitialStates.recoverCluster(survivor, address, platform.getEpochMillis());
+          InitialStates.recoverCluster(recoveredState, address, platform.getEpochMillis());
       directory.replaceIdentity(newFirstIdentity(platform, address, recovered));
       return ClusterState.fromSnapshot(recovered);
     }

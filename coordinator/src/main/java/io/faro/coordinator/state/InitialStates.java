@@ -41,12 +41,13 @@ public final class InitialStates {
   }
 
   /**
-   * Returns the state that continues {@code survivor}, which may lack committed entries. An upgrade
-   * is paused and the locks are dropped, because both may have advanced in the lost entries.
+   * Returns the state that continues {@code recoveredState}, which may lack committed entries. An
+   * upgrade is paused and the locks are dropped, because both may have advanced in the lost
+   * entries.
    */
   public static StateSnapshot recoverCluster(
-      StateSnapshot survivor, Address address, long epochMillis) {
-    ClusterState state = ClusterState.fromSnapshot(survivor);
+      StateSnapshot recoveredState, Address address, long epochMillis) {
+    ClusterState state = ClusterState.fromSnapshot(recoveredState);
     ClusterRecord.Builder cluster = skipLostIds(state.getCluster(), 0, epochMillis).toBuilder();
     if (!cluster.getCoordinatorAddressesList().contains(address.toString())) {
       cluster.addCoordinatorAddresses(address.toString());

@@ -105,13 +105,17 @@ class ApplicationIdentityTest {
             .setWaitTimes(WaitTimes.newBuilder().setMinRemainingReadMillis(0));
     cluster.servers.get(0).inventory = Inventory.newBuilder().addApplications(usage).build();
     cluster.runSeconds(3);
-    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+    assertThat(
+            cluster.<Optional<String>>call(
+                leader -> leader.applications.findDelayedReadBlockingReason()))
         .isEmpty();
 
     cluster.servers.get(0).inventory =
         Inventory.newBuilder().addApplications(usage.setStoredBytes(1)).build();
     cluster.runSeconds(3);
-    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+    assertThat(
+            cluster.<Optional<String>>call(
+                leader -> leader.applications.findDelayedReadBlockingReason()))
         .isPresent();
   }
 
@@ -123,11 +127,15 @@ class ApplicationIdentityTest {
     cluster.runSeconds(8);
     cluster.servers.get(0).silent = false;
     cluster.runSeconds(2);
-    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+    assertThat(
+            cluster.<Optional<String>>call(
+                leader -> leader.applications.findDelayedReadBlockingReason()))
         .isPresent();
 
     cluster.runSeconds(8);
-    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+    assertThat(
+            cluster.<Optional<String>>call(
+                leader -> leader.applications.findDelayedReadBlockingReason()))
         .isEmpty();
   }
 
@@ -142,7 +150,9 @@ class ApplicationIdentityTest {
     cluster.servers.get(0).inventory = Inventory.newBuilder().addApplications(usage).build();
     cluster.runSeconds(7_200);
 
-    assertThat(cluster.<Optional<String>>call(leader -> leader.applications.findEndangeredRead()))
+    assertThat(
+            cluster.<Optional<String>>call(
+                leader -> leader.applications.findDelayedReadBlockingReason()))
         .isEmpty();
   }
 

@@ -373,14 +373,14 @@ class ApplicationsTest {
 
   @Test
   void recoveryFromAnOldLogRepeatsNoIdAndDeletesNothing() {
-    StateSnapshot survivor = cluster.log.getCommittedState();
+    StateSnapshot recoveredState = cluster.log.getCommittedState();
     FakeServer lostServer = cluster.addServer();
     List<Long> issuedIds = new ArrayList<>(List.of(register("lost")));
     int lostServerId = cluster.getStatus(lostServer).getServerId();
     for (int recovery = 0; recovery < 2; recovery++) {
       cluster.runSeconds(5);
       long mapVersion = cluster.getStatus().getMapVersion();
-      cluster.log.recoverFrom(survivor);
+      cluster.log.recoverFrom(recoveredState);
       cluster.failOver();
       issuedIds.add(register("after recovery " + recovery));
       assertThat(cluster.getStatus().getMapVersion()).isGreaterThan(mapVersion);

@@ -29,7 +29,7 @@ class EmptyDirectoriesTest {
   }
 
   @Test
-  void refusesAStartThatOverlooksAnAddedDisk() {
+  void refusesAStartThatOmitsAnAddedDisk() {
     int serverId = registerWithoutIdentity(MOUNTED).getServerId();
     MountPoint second = newMountPoint("/mnt/second", "/mnt/second");
     sendHeartbeat(serverId, MOUNTED, second.toBuilder().setAdded(true).build());

@@ -40,11 +40,13 @@ final class FakeLog implements ReplicatedLog {
     term++;
   }
 
-  /** Continues with an empty log, as a group that was recovered from {@code survivor} does. */
-  void recoverFrom(StateSnapshot survivor) {
+  /**
+   * Continues with an empty log, as a group that was recovered from {@code recoveredState} does.
+   */
+  void recoverFrom(StateSnapshot recoveredState) {
     state = new ClusterState();
     initialState =
-        InitialStates.recoverCluster(survivor, Address.parse("c1:1"), time.getEpochMillis());
+        InitialStates.recoverCluster(recoveredState, Address.parse("c1:1"), time.getEpochMillis());
   }
 
   /** Replaces the state without a recovery, as restoring a sole coordinator's disk does. */

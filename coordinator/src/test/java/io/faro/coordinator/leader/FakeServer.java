@@ -261,13 +261,13 @@ final class FakeServer {
             response -> {
               if (channel.isOpen()) {
                 lastInventoryResponse = request.hasInventory() ? response : lastInventoryResponse;
-                obey(response);
+                applyResponse(response);
               }
             },
             cluster.time);
   }
 
-  private void obey(HeartbeatResponse response) {
+  private void applyResponse(HeartbeatResponse response) {
     lastResponse = response;
     flushedAhead |= response.getFlushAhead() && drainExitCount == 0;
     clusterMap = ProtoConversions.applyMapUpdate(clusterMap, response.getMemberList());
@@ -276,7 +276,7 @@ final class FakeServer {
       removeShuffles(response.getDeletionsList());
     }
     if (successorDelay != null) {
-      obeySuccessorOrder(response.getSuccessorOrder());
+      applySuccessorOrder(response.getSuccessorOrder());
     }
     DrainOrder order = response.getDrainOrder();
     boolean wasDrained = drained;
@@ -296,7 +296,7 @@ final class FakeServer {
     }
   }
 
-  private void obeySuccessorOrder(SuccessorOrder order) {
+  private void applySuccessorOrder(SuccessorOrder order) {
     String target = order.getTargetVersion();
     if (order.getIncarnation() != incarnation) {
       successor = IDLE_SUCCESSOR;

@@ -313,14 +313,14 @@ final class SimulatedCluster {
     }
   }
 
-  /** Polls until {@code obstacle}, which may run commands, returns an empty string. */
-  void pollUntilClear(Supplier<String> obstacle) {
-    pollUntilClear(WAIT_LIMIT, obstacle);
+  /** Polls until {@code blockingReason}, which may run commands, returns an empty string. */
+  void pollUntilClear(Supplier<String> blockingReason) {
+    pollUntilClear(WAIT_LIMIT, blockingReason);
   }
 
-  void pollUntilClear(Duration timeout, Supplier<String> obstacle) {
+  void pollUntilClear(Duration timeout, Supplier<String> blockingReason) {
     long deadlineNanos = scheduler.getNanoTime() + timeout.toNanos();
-    for (String reason = obstacle.get(); !reason.isEmpty(); reason = obstacle.get()) {
+    for (String reason = blockingReason.get(); !reason.isEmpty(); reason = blockingReason.get()) {
       if (scheduler.getNanoTime() > deadlineNanos) {
         throw new SimulationFailure("timed out, because " + reason);
       }
