@@ -60,6 +60,8 @@ class CacheHandoffTest extends ClusterFixture {
     cluster.start(1);
 
     waitUntil(() -> getDiskReadBytes() >= BLOCK_COUNT * TestClient.BLOCK_BYTES);
+    // The repair of OTHER_GROUP reads the disk too, which would count as a cache miss.
+    waitUntil(() -> coordinator.isFullyReplicated(2));
     StandbyRequest release = StandbyRequest.newBuilder().setServerId(1).build();
     cluster.connect(2, Principal.of(Role.CLUSTER)).call(Methods.SET_STANDBY, release);
     overwriteSpareMemory();
