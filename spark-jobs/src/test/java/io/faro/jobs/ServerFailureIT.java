@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
@@ -19,7 +18,6 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @ForEachSparkVersion
 class ServerFailureIT {
@@ -101,7 +99,6 @@ class ServerFailureIT {
   }
 
   @Test
-  @ExpectedToFail("the driver never registers an output again that it has found unreachable")
   void readsRandomShuffleWhenItsServersReturn() throws Exception {
     Gate stopGate = new Gate(environment.createDirectory());
     Gate restartGate = new Gate(environment.createDirectory());
@@ -124,7 +121,7 @@ class ServerFailureIT {
               RandomData.assertAllIds(ids.collect());
             });
     stopGate.awaitArrivals(1, job);
-    IntStream.range(0, SparkEnvironment.SERVER_COUNT).forEach(environment::killServer);
+    environment.flushAndKillServers();
     stopGate.open();
     restartGate.awaitArrivals(1, job);
     environment.restartServers();

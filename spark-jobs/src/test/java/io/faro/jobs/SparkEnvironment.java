@@ -10,6 +10,8 @@ import io.faro.cli.local.LocalNode;
 import io.faro.testing.harness.Nodes;
 import io.faro.testing.harness.TemporaryDirectory;
 import io.faro.testing.spark.SparkSetup;
+import io.faro.transport.Methods;
+import io.faro.transport.proto.Empty;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,6 +82,16 @@ final class SparkEnvironment implements AutoCloseable {
   /** Sends SIGKILL to a server, which stays down until {@link #restartServers}. */
   void killServer(int index) {
     Nodes.killAndHold(cluster.getServers().get(index));
+  }
+
+  /** Kills every server after a flush, without which blocks that are only in memory are lost. */
+  void flushAndKillServers() {
+    for (LocalNode server : cluster.getServers()) {
+      cluster
+          .getAdminClient()
+          .callNode(server.getAddress(), Methods.FLUSH, Empty.getDefaultInstance());
+    }
+    cluster.getServers().forEach(Nodes::killAndHold);
   }
 
   void restartServers() throws IOException, InterruptedException {

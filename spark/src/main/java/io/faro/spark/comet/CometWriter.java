@@ -59,7 +59,7 @@ public final class CometWriter<K, V> extends ShuffleWriter<K, V> {
       localWriter.write(records);
       try (LocalMapOutput output = new LocalMapOutput(handle.dependency(), resolver, mapId)) {
         if (handle.getPlacement().isBuiltIn()) {
-          reportDigest(output);
+          handle.reportDigest(shuffle.context(), mapId, computeDigest(output));
           keepsFile = true;
         } else {
           status = uploadOutput(output);
@@ -98,28 +98,25 @@ public final class CometWriter<K, V> extends ShuffleWriter<K, V> {
       // The servers save the blocks during the computation of the digest.
       upload.startFlush();
       metrics.incWriteTime(System.nanoTime() - startNanos);
-      return upload.commit(reportDigest(output), 0);
+      return upload.commit(computeDigest(output), 0);
     } catch (IOException | RuntimeException e) {
       upload.reportFailure(e);
       throw e;
     }
   }
 
-  /** Returns the digest, or fails the attempt if it violates the seal. */
-  private long reportDigest(LocalMapOutput output) throws IOException {
-    long value = 0;
-    if (handle.getDigestMode() != DigestMode.NONE) {
-      FrameDigest digest = new FrameDigest(FrequencyTables.findColumns(handle.dependency()));
-      for (int partition : output.listNonEmptyPartitions(layout)) {
-        shuffle.context().killTaskIfInterrupted();
-        try (InputStream frames = output.openPartition(partition)) {
-          digest.addFrames(partition, frames);
-        }
-      }
-      value = digest.getValue();
+  private long computeDigest(LocalMapOutput output) throws IOException {
+    if (handle.getDigestMode() == DigestMode.NONE) {
+      return 0;
     }
-    handle.reportDigest(shuffle.context(), mapId, value);
-    return value;
+    FrameDigest digest = new FrameDigest(FrequencyTables.findColumns(handle.dependency()));
+    for (int partition : output.listNonEmptyPartitions(layout)) {
+      shuffle.context().killTaskIfInterrupted();
+      try (InputStream frames = output.openPartition(partition)) {
+        digest.addFrames(partition, frames);
+      }
+    }
+    return digest.getValue();
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.faro.transport.rpc.RpcException;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -19,11 +20,13 @@ import java.util.stream.Collectors;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rpc.RpcTimeout;
+import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.util.RpcUtils;
 import org.apache.spark.util.ThreadUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.Option;
 import scala.concurrent.ExecutionContext;
 import scala.concurrent.duration.Duration;
 import scala.reflect.ClassTag$;
@@ -71,6 +74,16 @@ public final class DriverClient {
             context.stageId(),
             context.stageAttemptNumber(),
             TaskReport.listShuffleIds(context)));
+  }
+
+  /** Returns the sealed output that the task's map has lost, if it is in the task's placement. */
+  public Optional<MapStatus> fetchLostOutput() throws IOException {
+    CompletableFuture<Object> reply =
+        askDriver(new DriverEndpoint.LostOutputRequest(handle.shuffleId(), context.partitionId()));
+    Option<?> status = (Option<?>) Blocking.await(reply, context::killTaskIfInterrupted);
+    return status.isEmpty()
+        ? Optional.empty()
+        : Optional.of((MapStatus) status.get()).filter(handle.getPlacement()::canRead);
   }
 
   public void reportReadFailure(FaroException failure) {

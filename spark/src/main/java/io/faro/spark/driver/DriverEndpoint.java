@@ -5,6 +5,8 @@ import java.util.Set;
 import org.apache.spark.rpc.IsolatedThreadSafeRpcEndpoint;
 import org.apache.spark.rpc.RpcCallContext;
 import org.apache.spark.rpc.RpcEnv;
+import org.apache.spark.scheduler.MapStatus;
+import scala.Option;
 import scala.PartialFunction;
 import scala.runtime.AbstractPartialFunction;
 import scala.runtime.BoxedUnit;
@@ -25,6 +27,11 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
   /** The reply is whether the placement is obsolete. */
   record ProblemReport(int shuffleId, int placementVersion, TaskProblem problem, String description)
       implements Serializable {}
+
+  /**
+   * The reply is an {@link Option} of the status that {@link SealedOutputs#pinLostOutput} gives.
+   */
+  record LostOutputRequest(int shuffleId, int mapIndex) implements Serializable {}
 
   /** The reply is the encoded {@link io.faro.client.ApplicationToken}. */
   record TokenRequest() implements Serializable {}
@@ -54,6 +61,7 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
       public boolean isDefinedAt(Object message) {
         return message instanceof LossReport
             || message instanceof ProblemReport
+            || message instanceof LostOutputRequest
             || message instanceof TokenRequest;
       }
 
@@ -61,6 +69,8 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
       public BoxedUnit apply(Object message) {
         if (message instanceof LossReport loss) {
           recovery.unregisterLostMaps(loss).thenRun(() -> call.reply(true));
+        } else if (message instanceof LostOutputRequest request) {
+          call.reply(pinLostOutput(request));
         } else if (message instanceof TokenRequest) {
           cluster
               .renewToken()
@@ -78,6 +88,14 @@ final class DriverEndpoint implements IsolatedThreadSafeRpcEndpoint {
         return BoxedUnit.UNIT;
       }
     };
+  }
+
+  private Option<MapStatus> pinLostOutput(LostOutputRequest request) {
+    return Option.apply(
+        shuffles
+            .findShuffle(request.shuffleId())
+            .map(shuffle -> shuffle.pinLostOutput(request.mapIndex()))
+            .orElse(null));
   }
 
   private boolean handleProblem(ProblemReport report) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.ShuffleDependency;
 import org.apache.spark.rdd.DeterministicLevel;
@@ -90,7 +91,7 @@ final class LossRecovery {
           .getPlacer()
           .getRecomputations()
           .recordLoss("stage " + report.stageId() + " has used all its attempts on lost blocks");
-      reported.getOutputs().unregisterAll();
+      unregisterAllOutputs(reported);
     }
     List<CompletableFuture<Void>> completions = new ArrayList<>();
     for (DriverShuffle shuffle : listSearchedShuffles(report, reported)) {
@@ -199,10 +200,17 @@ final class LossRecovery {
                     lostMapCount,
                     statuses.length));
     if (mustRunMapsTogether(shuffle.getDependency())) {
-      outputs.unregisterAll();
+      unregisterAllOutputs(shuffle);
     } else {
-      outputs.unregisterIf(status -> lostAttemptIds.contains(status.mapId()));
+      Predicate<MapStatus> isLost = status -> lostAttemptIds.contains(status.mapId());
+      shuffle.recordLoss(isLost);
+      outputs.unregisterIf(isLost);
     }
+  }
+
+  private static void unregisterAllOutputs(DriverShuffle shuffle) {
+    shuffle.recordLoss(status -> true);
+    shuffle.getOutputs().unregisterAll();
   }
 
   /** Returns the number of executors with one of {@code attemptIds}. */

@@ -5,8 +5,11 @@ import io.faro.spark.shuffle.MapLocations;
 import io.faro.spark.shuffle.TaskReport.MapOutput;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.spark.scheduler.MapStatus;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,12 @@ final class SealedOutputs {
 
   /** Outputs with the sealed digest that an attempt from before the seal has replaced. */
   private final Map<Integer, MapStatus> replacedStatusesByMapIndex = new HashMap<>();
+
+  /** Outputs with the sealed digest that were unregistered as lost. Their servers may return. */
+  private final Map<Integer, MapStatus> lostStatusesByMapIndex = new HashMap<>();
+
+  /** Lost outputs that a task may register again at any time, and that must not be deleted. */
+  private final Set<Long> pinnedAttemptIds = new HashSet<>();
 
   private @Nullable Candidate candidate;
   private @Nullable ShuffleSeal seal;
@@ -102,19 +111,45 @@ final class SealedOutputs {
     }
   }
 
+  /** Remembers the sealed outputs that {@code filter} selects, before they are unregistered. */
+  synchronized void recordLoss(Predicate<MapStatus> filter) {
+    if (seal == null) {
+      return;
+    }
+    MapStatus[] statuses = outputs.copyStatuses();
+    for (int mapIndex = 0; mapIndex < statuses.length; mapIndex++) {
+      MapStatus status = statuses[mapIndex];
+      if (status != null
+          && filter.test(status)
+          && seal.acceptsDigest(mapIndex, getDigest(status))) {
+        lostStatusesByMapIndex.put(mapIndex, status);
+      }
+    }
+  }
+
+  /** Returns the map's last lost output, if any, and keeps it until the shuffle is deleted. */
+  synchronized @Nullable MapStatus pinLostOutput(int mapIndex) {
+    MapStatus status = lostStatusesByMapIndex.get(mapIndex);
+    if (status != null) {
+      pinnedAttemptIds.add(status.mapId());
+    }
+    return status;
+  }
+
   /**
    * Returns whether another attempt that the seal accepts is the map's output. If so, {@link
-   * #enforceSeal} no longer restores {@code attemptId}.
+   * #enforceSeal} and {@link #pinLostOutput} no longer restore {@code attemptId}.
    */
   synchronized boolean releaseIfSuperseded(int mapIndex, long attemptId) {
     MapStatus current = outputs.findStatus(mapIndex);
     if (current == null
         || current.mapId() == attemptId
+        || pinnedAttemptIds.contains(attemptId)
         || (seal != null && !seal.acceptsDigest(mapIndex, getDigest(current)))) {
       return false;
     }
-    replacedStatusesByMapIndex.computeIfPresent(
-        mapIndex, (key, replaced) -> replaced.mapId() == attemptId ? null : replaced);
+    removeAttempt(replacedStatusesByMapIndex, mapIndex, attemptId);
+    removeAttempt(lostStatusesByMapIndex, mapIndex, attemptId);
     return true;
   }
 
@@ -133,6 +168,8 @@ final class SealedOutputs {
     seal = null;
     pinnedHash = NO_HASH;
     replacedStatusesByMapIndex.clear();
+    lostStatusesByMapIndex.clear();
+    pinnedAttemptIds.clear();
   }
 
   private void resolveCandidate() {
@@ -160,6 +197,12 @@ final class SealedOutputs {
         ? MapLocations.parseDigest(status.location())
         : builtInDigestsByAttemptId.getOrDefault(
             status.mapId(), MapOutput.createUniqueDigest(status.mapId()));
+  }
+
+  private static void removeAttempt(
+      Map<Integer, MapStatus> statusesByMapIndex, int mapIndex, long attemptId) {
+    statusesByMapIndex.computeIfPresent(
+        mapIndex, (key, status) -> status.mapId() == attemptId ? null : status);
   }
 
   private static long countOutputs(MapStatus[] statuses) {

@@ -41,7 +41,7 @@ public final class MapOutputs {
 
   private final MapStatus[] statuses;
 
-  private MapOutputs(MapStatus[] statuses) {
+  MapOutputs(MapStatus[] statuses) {
     this.statuses = statuses;
   }
 

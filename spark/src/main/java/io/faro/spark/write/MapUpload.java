@@ -6,6 +6,7 @@ import io.faro.client.MapWriter;
 import io.faro.spark.codec.ChunkEncoder;
 import io.faro.spark.compat.SparkVersions;
 import io.faro.spark.driver.DriverClient;
+import io.faro.spark.read.OutputVerifier;
 import io.faro.spark.shuffle.FaroShuffleHandle;
 import io.faro.spark.shuffle.MapLocations;
 import io.faro.spark.shuffle.PartitionLayout;
@@ -13,12 +14,18 @@ import io.faro.spark.shuffle.TaskShuffle;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import org.apache.spark.scheduler.MapStatus;
 import org.apache.spark.shuffle.ShuffleWriteMetricsReporter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Pushes the encoded partitions of one map attempt, by their stored numbers. Not thread-safe. */
 public final class MapUpload implements ChunkEncoder.Sink, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MapUpload.class);
+
+  private final TaskShuffle shuffle;
   private final FaroShuffleHandle handle;
   private final long mapId;
   private final LongConsumer byteCounter;
@@ -38,6 +45,7 @@ public final class MapUpload implements ChunkEncoder.Sink, AutoCloseable {
       long mapId,
       LongConsumer byteCounter,
       ShuffleWriteMetricsReporter metrics) {
+    this.shuffle = shuffle;
     this.handle = shuffle.handle();
     this.mapId = mapId;
     this.byteCounter = byteCounter;
@@ -71,8 +79,25 @@ public final class MapUpload implements ChunkEncoder.Sink, AutoCloseable {
     asyncWriter.flush();
   }
 
-  /** Returns when every block is saved. */
+  /**
+   * Returns when every block is saved. If {@code digest} violates the seal, it returns the map's
+   * lost output instead, or fails if that is still unreadable.
+   */
   public MapStatus commit(long digest, long rowChecksum) throws IOException {
+    if (!handle.acceptsDigest(shuffle.context(), digest)) {
+      close();
+      Optional<MapStatus> lostOutput = driver.fetchLostOutput();
+      if (lostOutput.isPresent() && OutputVerifier.isReadable(shuffle, lostOutput.get())) {
+        LOG.info(
+            "Attempt {} of shuffle {} violates the seal, and restores the readable attempt {}",
+            mapId,
+            handle.shuffleId(),
+            lostOutput.get().mapId());
+        handle.reportRestoredOutput(shuffle.context(), lostOutput.get());
+        return lostOutput.get();
+      }
+    }
+    handle.reportDigest(shuffle.context(), mapId, digest);
     long startNanos = System.nanoTime();
     MapCommit commit = clientWriter.commit();
     metrics.incWriteTime(System.nanoTime() - startNanos);
