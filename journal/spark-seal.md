@@ -51,8 +51,7 @@ Two races remained at first, and `FallbackSealIT.survivesARefusalWhileTheSchedul
 
 Not sealing such a shuffle was rejected: adaptive execution has already used its statistics.
 
-**Open.** An output that stays unreachable for `read.timeout` is unregistered for good, so a random shuffle fails even after its servers return (`ServerFailureIT.readsRandomShuffleWhenItsServersReturn`, expected to fail).
-A refused map could ask the driver to search for the sealed attempt and register it again. That was not built.
+An output that was only unreachable [can be restored](spark-output-restoration.md).
 
 **A wrong guess.** The first version kept the seal of a shuffle that is removed while a job reads it. Spark also deletes that shuffle from the driver's tracker, so the job failed in either case, and the rule was dropped.
 
