@@ -140,6 +140,8 @@ class DistributionIT {
       assertThat(getServerCommandLine())
           .contains("-XX:SharedArchiveFile=" + home.toRealPath().resolve("lib/classes.jsa"));
 
+      runScript("upgrade start --target-version 99.0.0 --admin-config admin.properties")
+          .assertFailure(1, "is not installed in " + home.toRealPath().getParent() + ";");
       Builds.install(directory, "99.0.0");
       Files.move(directory.resolve("faro-99.0.0"), home.resolveSibling("faro-99.0.0"));
       await().until(() -> findCachedArchive("99.0.0").isPresent());

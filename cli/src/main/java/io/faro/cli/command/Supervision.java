@@ -73,7 +73,7 @@ public final class Supervision {
             kind,
             versionsDirectory != null
                 ? versionsDirectory
-                : Path.of(System.getProperty("faro.home", "."), ".."),
+                : Path.of(System.getProperty("faro.home", "."), "..").toAbsolutePath().normalize(),
             JavaCommand.getClassPath(),
             mainClass,
             getNodeJvmOptions(),
