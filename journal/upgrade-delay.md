@@ -95,6 +95,21 @@ Later runs of the main benchmark, on `eae365fb` and 32 idle cores, not alternate
 | 2102 | 0.021; 0.08 | 0.038 | 32 | 1.024 | 13.16 |
 | 2103 | 0.037; 0.18 | 0.022 | 32 | 1.023 | 13.07 |
 
+On `e2fb0141`, likewise. The first run's host was contended.
+
+| Seed | Added p99; maximum, s | Noise, s | Upgrade, s | Served ratio |
+|---|---|---|---|---|
+| 3201 | 0.13; 0.23 | 0.35 | 34 | 1.024 |
+| 3202 | 0.050; 0.15 | Not recorded here | 31 | 1.020 |
+| 3203 | 0.033; 0.18 | Not recorded here | 30 | 1.024 |
+
+Plain `upgrade` on that commit, alternating with 0.2.1 on seeds 3301 to 3303:
+
+| | Added p99, s | Noise, s | Upgrade, s |
+|---|---|---|---|
+| `a3c1526` | 0.12, 0.24, 0.18 | | 40, 38, 38 |
+| `e2fb0141` | 0.14, 0.090, 0.044 | 0.040, 0.037, 0.033 | 37, 32, 36 |
+
 ## The compilers' part
 
 `upgrade --period 30s --seed 3101` on 32 idle cores, one run each, with every thread's scheduler statistics sampled each second. Cores are those of all servers during the upgrade; the compilers use 0.6 before it.
