@@ -88,3 +88,15 @@ the scenario for its answers, on machines that are too small for its load.
 
 New partition groups avoid the earliest of those waves, up to a quarter of the servers. If dirty and unread blocks fill over half of the
   fleet's buffers, they avoid only the next wave.
+
+## Domains of whole waves
+
+Equal domains waste waves above 400 servers: 420 need 40 waves, and 1,000 need 60, because each domain's last wave is partial. A partial wave takes nearly as long as a full one.
+
+| Option | Waves for 420; 1,000 | Why not, or why |
+|---|---|---|
+| Equal domains | 40; 60 | At 4.7 s a wave, 1,000 servers cannot finish in 300 s. |
+| One domain for each 20 servers | 21; 50 | After a rollback, a leader of 0.2.1 indexes an array of 20 by the domain. |
+| **Fill one domain's wave before another's begins** | 21; 50 | Chosen. Domains differ by up to 20 servers, and subsets already follow their sizes. |
+
+Above 400 servers, racks no longer line up with domains. With 25 racks, that lowers the share of pairs that differ in both from at most 95% to about 91% (computed). Existing servers keep their domains.

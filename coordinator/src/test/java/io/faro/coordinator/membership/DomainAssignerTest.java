@@ -72,6 +72,32 @@ class DomainAssignerTest {
         .hasSize(20 * wavesPerDomain);
   }
 
+  @Property(tries = 20, seed = "1")
+  void largeFleetNeedsTheFewestWaves(
+      @ForAll @IntRange(min = 400, max = 1_200) int serverCount, @ForAll boolean hasRacks) {
+    List<ServerRecord> servers =
+        assignDomains(
+            IntStream.range(0, serverCount)
+                .mapToObj(index -> hasRacks ? "rack" + index % 25 : "")
+                .toList());
+
+    assertThat(
+            Waves.planWaves(
+                servers, server -> server.getMember().getDomain(), Waves.DEFAULT_WAVE_SIZE))
+        .hasSize((serverCount + Waves.DEFAULT_WAVE_SIZE - 1) / Waves.DEFAULT_WAVE_SIZE);
+    Collection<Long> sizes = countByDomain(servers).values();
+    assertThat(Collections.max(sizes) - Collections.min(sizes))
+        .isLessThanOrEqualTo(Waves.DEFAULT_WAVE_SIZE);
+  }
+
+  @Test
+  void largerDomainsAreSpreadEvenly() {
+    Map<Integer, Long> sizes = countByDomain(assignDomains(Collections.nCopies(1_000, "")));
+
+    assertThat(sizes.keySet().stream().filter(domain -> sizes.get(domain) == 60))
+        .containsExactlyInAnyOrder(0, 2, 4, 6, 8, 11, 13, 15, 17, 19);
+  }
+
   private static List<ServerRecord> assignDomains(List<String> racks) {
     List<ServerRecord> servers = new ArrayList<>();
     for (String rack : racks) {
