@@ -73,7 +73,25 @@ The first job above, with 16 task slots, four servers and the driver on 8 cores 
 
 A floor of 4 MiB for each core would restore most of the speed, but costs 200 MiB. It was rejected, because such an executor already exceeds the default overhead, with either shuffle. **The regression is open.**
 The peak grows by about twice the totals. A fixed `MALLOC_MMAP_THRESHOLD_` lowered it by 51 MiB in one run, so part of that is the allocator's fragmentation.
-Not built: one total for reads and writes together, and payloads on the heap that are copied to a small direct buffer only when a socket takes them.
+Not built: payloads on the heap that are copied to a small direct buffer only when a socket takes them.
+
+### Three attempts that were not kept
+
+The same job with 16 slots in local mode and a heap of 2 GiB, beside four servers on 6 cores of a busy machine. The variants alternated in one JVM. Each column is one series, with the medians and ranges of 16 and 20 jobs in ms.
+
+| Variant | Series 1 | Series 2 |
+|---|---|---|
+| Totals of 16 MiB: the default | 818 (761–1,740) | 655 (611–811) |
+| A: unsaved bytes may use the half of a writer's share that its group buffers leave free | 806 (704–994) | |
+| B: writers borrow the unused read total, up to 2 MiB each | | 609 (538–740) |
+| A or B with C: a sort buffer of 256 KiB for each partition, for larger pushes | 760 (636–832) | 577 (526–708) |
+| A with totals of 32 MiB | 717 (626–1,589) | |
+| Totals of 512 and 256 MiB | 630 (528–1,878) | 499 (453–804) |
+
+**B, the shared total, is 7% faster, but is not free.** The guess was that it would leave the peak unchanged, because the sum of the totals stays. A job's stages mostly write or read, though, so that sum was never reached.
+In alternating runs of `MemoryOverheadIT`, the peak beyond the heap was 507, 484 and 519 MiB with B, and 457, 466 and 454 without. That worsens the overrun that kills executors. An overhead that covers it gives totals at which nothing is borrowed.
+
+A is within the noise. C by itself gained 2% and 4% in two shorter series, also within the noise, and takes up to four times the execution memory. So the size of pushes was a wrong guess: the time follows the bytes in flight.
 
 ## The built-in shuffle in `container-memory`
 

@@ -51,7 +51,7 @@ a lost attempt when its producer registers again.
 
 ## Speed
 
-**The target, within 10% of the built-in shuffle, is missed, except for small blocks.** Flink 2.2.0 with two TaskManagers of 4 slots, and 3 Faro servers, all on the same 8 cores
+These are the first measurements, which missed the target except for small blocks; [flink-speed.md](flink-speed.md) continues them. Flink 2.2.0 with two TaskManagers of 4 slots, and 3 Faro servers, all on the same 8 cores
 of a busy machine. The built-in shuffle keeps one copy, in the page cache. The figures are job times of alternating runs of `throughput --engine flink`.
 
 | Job | Built-in | Faro | Flink's CPU-s, built-in and Faro | Servers' CPU-s |
