@@ -499,9 +499,9 @@ public final class LocalBlockStore implements BlockStore {
   private CompletableFuture<Void> restoreReferences() {
     return ReferenceFile.load(disks, tier == null ? "" : tier.getUri())
         .thenAccept(
-            keys -> {
+            contents -> {
               if (tier != null) {
-                lock.run(() -> tier.restore(keys));
+                lock.run(() -> tier.restore(contents));
               }
             });
   }

@@ -26,6 +26,8 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatcher {
   private static final long OWNER_ID = 7;
@@ -177,7 +179,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
   }
 
   @Test
-  void readsAllPartitionsOfAnObjectWithOneRequestBesideItsIndex() {
+  void readsAllPartitionsOfAnObjectWithOneRequest() {
     openServer(1);
     appendAttempts(SHUFFLE, 0, 20);
     uploadGroup();
@@ -187,6 +189,41 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     for (int partition = 0; partition < 50; partition++) {
       assertThat(read(SHUFFLE, List.of(partition, partition + 1), AttemptSet.ALL, 0)).hasSize(20);
     }
+
+    assertThat(getCount).hasValue(1);
+  }
+
+  @Test
+  void requestsNoIndexAfterPlannedRestarts() {
+    openServer(1);
+    List<Block> blocks = appendAttempts(SHUFFLE, 0, 20);
+    uploadGroup();
+    restart();
+    restart();
+    getCount.set(0);
+
+    assertBlocks(readAll(SHUFFLE), blocks);
+
+    assertThat(getCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "?", "AAAAAAAA"})
+  void requestsAnIndexWhoseSavedCopyIsCorrupt(String replacement) throws IOException {
+    openServer(1);
+    List<Block> blocks = appendAttempts(SHUFFLE, 0, 20);
+    uploadGroup();
+    stop(42);
+    for (Path directory : directories) {
+      Path file = directory.resolve(FileNames.REFERENCES);
+      String text = Files.readString(file);
+      Files.writeString(
+          file, text.replaceFirst("(?m)^(index .*).{8}(.{4})$", "$1" + replacement + "$2"));
+    }
+    open();
+    getCount.set(0);
+
+    assertBlocks(readAll(SHUFFLE), blocks);
 
     assertThat(getCount).hasValue(2);
   }
@@ -200,7 +237,8 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     failingOperations.add(Operation.GET);
 
     assertThatThrownBy(() -> fetch(SHUFFLE, entries)).hasMessageContaining("object store");
-    restart();
+    crash();
+    open();
     assertThatThrownBy(() -> locate(SHUFFLE)).hasMessageContaining("status 503");
 
     failingOperations.clear();

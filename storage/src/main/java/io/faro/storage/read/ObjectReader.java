@@ -55,12 +55,18 @@ public final class ObjectReader {
     this.windows = new ObjectWindows(requests, WINDOW_CACHE_BYTES);
   }
 
-  /** Saves the request for the {@code index} of an object that this store has just uploaded. */
+  /** Saves the request for the {@code index} of an object that this store has uploaded or saved. */
   public void cacheIndex(Run run, byte[] index) {
     indexes.put(run, 0, index);
   }
 
-  byte @Nullable [] findCachedIndex(Run run) {
+  public static boolean isIntactIndex(Run run, byte[] index) {
+    return index.length == run.getIndexBytes()
+        && new IndexDirectory(index, run.getSummary().blockCount())
+            .isWholeIndexIntact(run.getDirectoryChecksum());
+  }
+
+  public byte @Nullable [] findCachedIndex(Run run) {
     return indexes.get(run, 0);
   }
 
@@ -140,12 +146,7 @@ public final class ObjectReader {
   private CompletableFuture<Optional<byte[]>> readIntactIndex(Run run) {
     return requests
         .getRange(requireNonNull(run.getObjectKey()), 0, run.getIndexBytes())
-        .thenApply(
-            index ->
-                new IndexDirectory(index, run.getSummary().blockCount())
-                        .isWholeIndexIntact(run.getDirectoryChecksum())
-                    ? Optional.of(index)
-                    : Optional.empty());
+        .thenApply(index -> isIntactIndex(run, index) ? Optional.of(index) : Optional.empty());
   }
 
   private int keepIntact(Selection selection, ByteBuffer output) {

@@ -28,12 +28,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The references of a store, in a file on each writable disk: the object store's URI, and then one
- * key on each line. Keys have checksums, so a torn or corrupt line costs only itself. Call it with
- * the store lock held.
+ * key on each line. Keys have checksums, so a torn or corrupt line costs only itself. A planned
+ * stop appends {@link SavedIndexes}. Call it with the store lock held.
  */
 public final class ReferenceFile {
   private static final Logger LOG = LoggerFactory.getLogger(ReferenceFile.class);
   private static final int CHECKSUM_DIGITS = 8;
+
+  /** The references and {@link SavedIndexes} on all disks, with duplicates and deleted objects. */
+  public record Contents(List<ObjectKey> keys, List<String> indexLines) {}
 
   /** Confined to the maintenance thread of its disk. */
   private static final class DiskFile {
@@ -56,12 +59,12 @@ public final class ReferenceFile {
   }
 
   /**
-   * Returns the keys on all disks, which may include duplicates and deleted objects. Fails if they
-   * are not of the object store at {@code uri}, in which every one of them would seem lost.
+   * Reads the files of all disks. Fails if their keys are not of the object store at {@code uri},
+   * in which every one of them would seem lost.
    *
    * @param uri empty if no object store is configured
    */
-  public static CompletableFuture<List<ObjectKey>> load(DiskSet disks, String uri) {
+  public static CompletableFuture<Contents> load(DiskSet disks, String uri) {
     List<CompletableFuture<List<String>>> files =
         disks.getDisks().stream()
             .filter(disk -> disk.attached && disk.hasReferenceFile)
@@ -70,7 +73,13 @@ public final class ReferenceFile {
     return StorageFutures.collectSuccesses(
             files, failure -> LOG.warn("Ignoring a file of references: {}", failure.getMessage()))
         .thenApply(
-            contents -> contents.stream().flatMap(lines -> parse(lines, uri).stream()).toList());
+            contents ->
+                new Contents(
+                    contents.stream().flatMap(lines -> parse(lines, uri).stream()).toList(),
+                    contents.stream()
+                        .flatMap(List::stream)
+                        .filter(SavedIndexes::isIndexLine)
+                        .toList()));
   }
 
   /** Throws as {@link #load} would for {@code directory}, which a running server may be using. */
@@ -86,14 +95,17 @@ public final class ReferenceFile {
     }
   }
 
-  /** Completes when one disk has synced {@code keys}, and the others have been tried. */
-  CompletableFuture<Void> append(List<String> keys) {
+  /**
+   * Completes when one disk has synced the keys among {@code lines}, and the others have been
+   * tried.
+   */
+  CompletableFuture<Void> append(List<String> lines) {
     return writeFiles(
         (disk, file) -> {
           if (file.length < 0) {
             replaceFile(disk, file);
           } else {
-            appendLines(disk, file, encodeLines(keys));
+            appendLines(disk, file, encodeLines(lines));
           }
         });
   }
@@ -166,8 +178,8 @@ public final class ReferenceFile {
     file.length = length;
   }
 
-  private static ByteBuffer encodeLines(List<String> keys) {
-    return UTF_8.encode("\n" + String.join("\n", keys) + "\n");
+  private static ByteBuffer encodeLines(List<String> lines) {
+    return UTF_8.encode("\n" + String.join("\n", lines) + "\n");
   }
 
   private static String formatHeader(String uri) {

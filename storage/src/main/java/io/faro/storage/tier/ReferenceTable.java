@@ -33,6 +33,7 @@ final class ReferenceTable {
   private final DiskSet disks;
   private final Checkpointer checkpointer;
   private final ObjectDeleter deleter;
+  private final SavedIndexes savedIndexes;
   private final ReferenceFile file;
   private final Map<String, Run> runsByKey = new LinkedHashMap<>();
   private final List<List<String>> recordingKeys = new ArrayList<>();
@@ -50,12 +51,14 @@ final class ReferenceTable {
       DiskSet disks,
       Checkpointer checkpointer,
       ObjectDeleter deleter,
+      SavedIndexes savedIndexes,
       String uri) {
     this.context = context;
     this.catalog = catalog;
     this.disks = disks;
     this.checkpointer = checkpointer;
     this.deleter = deleter;
+    this.savedIndexes = savedIndexes;
     this.file = new ReferenceFile(context, disks, uri, this::listKeys);
     this.lastRewriteNanos = context.platform.getNanoTime();
   }
@@ -108,12 +111,13 @@ final class ReferenceTable {
   }
 
   /** Adds the references that a start has found. */
-  void restore(List<ObjectKey> keys) {
-    for (Run run : installRuns(keys)) {
+  void restore(ReferenceFile.Contents contents) {
+    for (Run run : installRuns(contents.keys())) {
       if (run.getGroup().placement.durability() == Durability.REPLICATED) {
         catalog.addPeers(run.getGroup(), List.of(RepairTable.UNKNOWN_PEER_ID));
       }
     }
+    savedIndexes.restoreLines(contents.indexLines(), runsByKey::get);
   }
 
   /** Records the new ones of {@code keys}, and returns the runs that it has added for them. */
@@ -156,16 +160,24 @@ final class ReferenceTable {
   void tick() {
     long ageNanos = context.platform.getNanoTime() - lastRewriteNanos;
     if ((fileOutdated && ageNanos >= context.settings.checkpointInterval().toNanos())
-        || (!runsByKey.isEmpty() && !file.coversAllDisks())) {
+        || lacksFile()) {
       rewriteFiles();
     }
   }
 
   /** Call it before the checkpoint of a planned stop, which each disk then writes after this. */
   void prepareStop() {
-    if (fileOutdated) {
+    if (fileOutdated || lacksFile()) {
       rewriteFiles();
     }
+    List<String> indexLines = savedIndexes.encodeLines(runsByKey.values());
+    if (!indexLines.isEmpty() && isWritable()) {
+      var unused = file.append(indexLines);
+    }
+  }
+
+  private boolean lacksFile() {
+    return !runsByKey.isEmpty() && !file.coversAllDisks();
   }
 
   /** A failure leaves deleted references, which the next inventory after a start deletes again. */

@@ -62,7 +62,15 @@ public final class StoreObjectTier implements ObjectTier {
     uri = objects.getUri();
     executor = context.platform.newBlockingExecutor("object-tier", THREAD_COUNT);
     deleter = new ObjectDeleter(context, objects, disks::getIdentity);
-    references = new ReferenceTable(context, catalog, disks, checkpointer, deleter, uri);
+    references =
+        new ReferenceTable(
+            context,
+            catalog,
+            disks,
+            checkpointer,
+            deleter,
+            new SavedIndexes(disks, objectReader),
+            uri);
     ObjectBuilder builder = new ObjectBuilder(context, reader, executor);
     releaser = new RunReleaser(context, catalog, references, builder, executor);
     sweeper = new ObjectSweeper(context, catalog, objects, references, deleter, releaser, executor);
@@ -148,8 +156,8 @@ public final class StoreObjectTier implements ObjectTier {
   }
 
   /** Adds the result of {@link ReferenceFile#load}. */
-  public void restore(List<ObjectKey> keys) {
-    references.restore(keys);
+  public void restore(ReferenceFile.Contents contents) {
+    references.restore(contents);
   }
 
   /** Call it once a maintenance interval, unless another process uses the store. */
