@@ -12,14 +12,20 @@ import java.util.function.IntPredicate;
 public interface ObjectTier {
   /** The other holders of this store's groups. */
   interface Peers {
-    Peers NONE = group -> CompletableFuture.completedFuture(false);
+    Peers NONE = group -> CompletableFuture.completedFuture(new Exchange(false, List.of()));
 
-    /**
-     * Gives the reachable holders this store's references of {@code group}, and adds theirs. The
-     * result is whether one of them is uploading the group.
-     */
-    CompletableFuture<Boolean> exchangeReferences(StoredGroup group);
+    /** Gives the reachable holders this store's references of {@code group}, and adds theirs. */
+    CompletableFuture<Exchange> exchangeReferences(StoredGroup group);
   }
+
+  /**
+   * The peers' answers about a group.
+   *
+   * @param busy one of them is uploading it
+   * @param uncertainIds those that did not answer, or that {@linkplain #mayLackOwnKeys may lack
+   *     keys}
+   */
+  record Exchange(boolean busy, List<Integer> uncertainIds) {}
 
   /** The outcome of {@link #uploadNextObject}. */
   enum UploadResult {
@@ -46,6 +52,9 @@ public interface ObjectTier {
 
   /** Read it before {@link #listKeys}, which then includes every upload that has ended. */
   boolean isUploading(GroupKey group);
+
+  /** Returns whether a restart may have interrupted an upload between its PUT and its record. */
+  boolean mayLackOwnKeys();
 
   /** Returns the references of {@code group}, oldest first. */
   List<String> listKeys(GroupKey group);

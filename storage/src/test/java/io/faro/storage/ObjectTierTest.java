@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.faro.core.FeatureLevel;
 import io.faro.core.block.AttemptSet;
 import io.faro.core.block.BlockIndex;
+import io.faro.storage.ObjectTier.Exchange;
 import io.faro.storage.ObjectTier.UploadResult;
 import io.faro.storage.format.FileNames;
 import io.faro.storage.object.MemoryObjectStore;
@@ -125,7 +126,8 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
   void givesWayToAPeerThatUploadsTheGroup() {
     openServer(1);
     appendAttempts(SHUFFLE, 0, 20);
-    getTier().setPeers(group -> completedFuture(getTier().isUploading(GROUP)));
+    getTier()
+        .setPeers(group -> completedFuture(new Exchange(getTier().isUploading(GROUP), List.of())));
 
     assertThat(getTier().uploadNextObject(GROUP).join()).isEqualTo(UploadResult.BUSY);
     assertThat(bucket).isEmpty();
@@ -150,6 +152,25 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     assertThat(countSafeCopies(SHUFFLE)).isZero();
     assertBlocks(readAll(SHUFFLE), blocks);
     waitUntil(() -> getSegmentBytes() == 0);
+  }
+
+  /** Server 1 is this one before its restart, or a peer that does not answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void uploadsNoBlockAgainWhoseObjectARestartHasLeftUnrecorded(int serverId) throws IOException {
+    openServer(1);
+    appendAttempts(SHUFFLE, 0, 20);
+    uploadGroup();
+    replaceServer(serverId);
+    List<Integer> uncertainIds = serverId == 1 ? List.of() : List.of(1);
+    getTier().setPeers(group -> completedFuture(new Exchange(false, uncertainIds)));
+    List<Block> blocks = appendAttempts(SHUFFLE, 0, 20);
+
+    uploadGroup();
+
+    assertThat(store.getStatistics().objects().uploadedBytes()).isZero();
+    assertThat(countSafeCopies(SHUFFLE)).isZero();
+    assertBlocks(readAll(SHUFFLE), blocks);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.faro.core.runtime.Futures;
 import io.faro.storage.BlockStore;
 import io.faro.storage.GroupKey;
 import io.faro.storage.ObjectTier;
+import io.faro.storage.ObjectTier.Exchange;
 import io.faro.storage.RepairTable;
 import io.faro.storage.StoredGroup;
 import io.faro.transport.ProtoConversions;
@@ -72,7 +73,7 @@ final class ObjectSharing implements ObjectTier.Peers {
 
   /** A peer that fails counts as not uploading, because a duplicate upload is harmless. */
   @Override
-  public CompletableFuture<Boolean> exchangeReferences(StoredGroup group) {
+  public CompletableFuture<Exchange> exchangeReferences(StoredGroup group) {
     return completedFuture(group).thenComposeAsync(this::exchangeWithHolders, loop);
   }
 
@@ -90,6 +91,7 @@ final class ObjectSharing implements ObjectTier.Peers {
               return ShareObjectsResponse.newBuilder()
                   .setRecorded(failure == null)
                   .setUploading(tier.isUploading(group))
+                  .setMayLackOwnKeys(tier.mayLackOwnKeys())
                   .addAllKeys(listNewestKeys(group))
                   .build();
             });
@@ -152,22 +154,33 @@ final class ObjectSharing implements ObjectTier.Peers {
             loop);
   }
 
-  private CompletableFuture<Boolean> exchangeWithHolders(StoredGroup group) {
+  private CompletableFuture<Exchange> exchangeWithHolders(StoredGroup group) {
     ShareObjectsRequest request = newRequest(group, listNewestKeys(group.getKey()));
-    List<CompletableFuture<Boolean>> answers =
+    List<CompletableFuture<Exchange>> answers =
         listHolders(group).stream().map(peer -> exchangeWithPeer(peer, request)).toList();
     return Futures.allOf(answers)
-        .thenApply(ignored -> answers.stream().anyMatch(answer -> answer.getNow(false)));
+        .thenApply(
+            ignored ->
+                new Exchange(
+                    answers.stream().anyMatch(answer -> answer.join().busy()),
+                    answers.stream()
+                        .flatMap(answer -> answer.join().uncertainIds().stream())
+                        .toList()));
   }
 
-  private CompletableFuture<Boolean> exchangeWithPeer(Member peer, ShareObjectsRequest request) {
+  private CompletableFuture<Exchange> exchangeWithPeer(Member peer, ShareObjectsRequest request) {
+    List<Integer> peerIds = List.of(peer.serverId());
     return peers
         .shareObjects(peer, request)
         .thenCompose(
             response ->
                 tier.addReferences(response.getKeysList())
-                    .thenApply(ignored -> response.getUploading()))
-        .exceptionally(failure -> false);
+                    .thenApply(
+                        ignored ->
+                            new Exchange(
+                                response.getUploading(),
+                                response.getMayLackOwnKeys() ? peerIds : List.of())))
+        .exceptionally(failure -> new Exchange(false, peerIds));
   }
 
   private List<Member> listHolders(StoredGroup group) {

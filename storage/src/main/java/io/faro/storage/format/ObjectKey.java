@@ -2,6 +2,8 @@ package io.faro.storage.format;
 
 import io.faro.core.FeatureLevel;
 import io.faro.core.ShuffleKey;
+import io.faro.core.placement.GroupPlacement;
+import io.faro.storage.GroupKey;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.Optional;
@@ -27,6 +29,22 @@ public record ObjectKey(String clusterId, int uploaderId, long ownerId, RunDescr
   /** Returns the prefix of the objects that a server has uploaded. */
   public static String formatServerPrefix(String clusterId, int uploaderId) {
     return formatClusterPrefix(clusterId) + uploaderId + "/";
+  }
+
+  /** Returns the prefix of the objects of {@code group} that a server has uploaded. */
+  public static String formatGroupPrefix(String clusterId, int uploaderId, GroupKey group) {
+    GroupPlacement placement = group.placement();
+    return formatServerPrefix(clusterId, uploaderId)
+        + group.applicationId()
+        + "-"
+        + placement.shuffleId()
+        + "-"
+        + placement.startPartition()
+        + "-"
+        + placement.splitLevel()
+        + "-"
+        + placement.slot()
+        + ".";
   }
 
   /** Returns nothing unless {@code key} is a result of {@link #format}. */
@@ -56,11 +74,8 @@ public record ObjectKey(String clusterId, int uploaderId, long ownerId, RunDescr
     ByteBuffer encoded =
         Formats.allocate(MAGIC, FeatureLevel.V0_3_0, Long.BYTES + RunDescriptor.BYTES);
     run.encode(encoded.putLong(ownerId));
-    return formatServerPrefix(clusterId, uploaderId)
-        + run.applicationId()
-        + "-"
-        + run.placement().shuffleId()
-        + "."
+    return formatGroupPrefix(
+            clusterId, uploaderId, new GroupKey(run.applicationId(), run.placement()))
         + Base64.getUrlEncoder().withoutPadding().encodeToString(Formats.seal(encoded, 0).array());
   }
 

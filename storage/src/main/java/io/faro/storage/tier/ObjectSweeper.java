@@ -1,6 +1,7 @@
 package io.faro.storage.tier;
 
 import io.faro.core.runtime.Futures;
+import io.faro.storage.GroupKey;
 import io.faro.storage.RepairTable;
 import io.faro.storage.ServerIdentity;
 import io.faro.storage.catalog.Catalog;
@@ -8,6 +9,7 @@ import io.faro.storage.catalog.Run;
 import io.faro.storage.context.StoreContext;
 import io.faro.storage.format.ObjectKey;
 import io.faro.storage.object.ObjectStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,6 +92,11 @@ final class ObjectSweeper {
                     < Math.max(removalVersion, inheritance.removalVersion)));
   }
 
+  /** The first sweep of a process includes its own objects. */
+  boolean mayLackOwnKeys() {
+    return sweptInheritance == null || !references.isWritable();
+  }
+
   void setInheritance(IntPredicate isInherited, long mapVersion, long removalVersion) {
     inheritance = new Inheritance(isInherited, mapVersion, removalVersion);
     startSweep();
@@ -150,6 +157,23 @@ final class ObjectSweeper {
   }
 
   // The methods below run with no lock held.
+
+  /**
+   * Adds the objects of {@code group} that {@code peerIds} have uploaded, and any that this server
+   * may lack of its own. It never fails, because a duplicate upload is harmless.
+   */
+  CompletableFuture<Void> sweepGroup(GroupKey group, List<Integer> peerIds) {
+    ServerIdentity identity = context.lock.call(references::getIdentity);
+    List<Integer> uploaderIds = new ArrayList<>(peerIds);
+    if (context.lock.call(this::mayLackOwnKeys)) {
+      uploaderIds.add(identity.serverId());
+    }
+    return Futures.allOf(
+        uploaderIds.stream()
+            .map(id -> sweepPages(ObjectKey.formatGroupPrefix(identity.clusterId(), id, group), ""))
+            .map(sweep -> sweep.exceptionally(failure -> null))
+            .toList());
+  }
 
   private CompletableFuture<Void> sweepServers(String clusterId, IntPredicate isSwept) {
     return objects

@@ -76,14 +76,7 @@ public final class StoreObjectTier implements ObjectTier {
     sweeper = new ObjectSweeper(context, catalog, objects, references, deleter, releaser, executor);
     uploader =
         new Uploader(
-            context,
-            objects,
-            objectReader,
-            references,
-            builder,
-            releaser,
-            sweeper::requestSweep,
-            executor);
+            context, objects, objectReader, references, builder, releaser, sweeper, executor);
     policy =
         new OverflowPolicy(context, disks, segments, references, uploader, releaser, dirtyBytes);
   }
@@ -111,6 +104,11 @@ public final class StoreObjectTier implements ObjectTier {
   @Override
   public boolean isUploading(GroupKey group) {
     return context.lock.call(() -> uploader.isUploading(group));
+  }
+
+  @Override
+  public boolean mayLackOwnKeys() {
+    return context.lock.call(sweeper::mayLackOwnKeys);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.faro.core.block.BlockIndex;
 import io.faro.core.runtime.Futures;
 import io.faro.storage.GroupKey;
+import io.faro.storage.ObjectTier.Exchange;
 import io.faro.storage.ObjectTier.Peers;
 import io.faro.storage.ObjectTier.UploadResult;
 import io.faro.storage.StorageException;
@@ -31,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * Uploads the oldest local runs of a group as one object, records it, and then frees them.
  *
  * <p>A holder marks the group before it asks its peers, and gives way if one has marked it too. So
- * at most one of the holders that reach each other uploads, and it knows all earlier objects.
- * Holders that are cut off may upload the same blocks, which is harmless. Call it with the store
- * lock held.
+ * at most one of the holders that reach each other uploads, and it knows all earlier objects. It
+ * lists those of a holder that is restarting. Holders that are cut off may upload the same blocks,
+ * which is harmless. Call it with the store lock held.
  */
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
@@ -56,7 +57,7 @@ final class Uploader {
   private final ReferenceTable references;
   private final ObjectBuilder builder;
   private final RunReleaser releaser;
-  private final Runnable onUnrecordedObject;
+  private final ObjectSweeper sweeper;
   private final Executor executor;
   private final Set<GroupKey> uploadingGroups = new HashSet<>();
   private volatile Peers peers = Peers.NONE;
@@ -67,7 +68,6 @@ final class Uploader {
 
   private int remainingPauseTicks;
 
-  /** {@code onUnrecordedObject} runs under the lock when an object may exist without a record. */
   Uploader(
       StoreContext context,
       ObjectStore objects,
@@ -75,7 +75,7 @@ final class Uploader {
       ReferenceTable references,
       ObjectBuilder builder,
       RunReleaser releaser,
-      Runnable onUnrecordedObject,
+      ObjectSweeper sweeper,
       Executor executor) {
     this.context = context;
     this.objects = objects;
@@ -83,7 +83,7 @@ final class Uploader {
     this.references = references;
     this.builder = builder;
     this.releaser = releaser;
-    this.onUnrecordedObject = onUnrecordedObject;
+    this.sweeper = sweeper;
     this.executor = executor;
     // The objects in progress take an eighth of the heap.
     long objectBytes = Math.max(MAX_OBJECT_BYTES, context.settings.runBytes());
@@ -131,12 +131,18 @@ final class Uploader {
     return start
         .thenCompose(ignored -> exchangeReferences(group))
         .thenComposeAsync(
-            busy -> busy ? completedFuture(UploadResult.BUSY) : moveRuns(group, maxBytes), executor)
+            exchange ->
+                exchange.busy()
+                    ? completedFuture(UploadResult.BUSY)
+                    : sweeper
+                        .sweepGroup(key, exchange.uncertainIds())
+                        .thenComposeAsync(ignored -> moveRuns(group, maxBytes), executor),
+            executor)
         .whenComplete((result, failure) -> context.lock.run(() -> uploadingGroups.remove(key)))
         .thenCompose(
             result ->
                 result == UploadResult.ADVANCED
-                    ? exchangeReferences(group).handle((busy, failure) -> result)
+                    ? exchangeReferences(group).handle((exchange, failure) -> result)
                     : completedFuture(result));
   }
 
@@ -145,7 +151,7 @@ final class Uploader {
   }
 
   /** It runs with no lock held, as the steps of an upload do. */
-  private CompletableFuture<Boolean> exchangeReferences(Group group) {
+  private CompletableFuture<Exchange> exchangeReferences(Group group) {
     return peers.exchangeReferences(context.lock.call(group::takeSnapshot));
   }
 
@@ -215,7 +221,7 @@ final class Uploader {
             (ignored, failure) -> {
               // The object is not deleted, because a sweep may already have made it the only copy.
               if (failure != null) {
-                context.lock.run(onUnrecordedObject);
+                context.lock.run(sweeper::requestSweep);
               }
             });
   }
