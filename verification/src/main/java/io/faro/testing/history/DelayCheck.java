@@ -92,7 +92,7 @@ final class DelayCheck extends JobCheck {
                 || !job.findLossCauses(wait.time().endMillis()).isEmpty());
     return waitsForServer
         ? faults.isEmpty()
-        : faults.stream().allMatch(fault -> fault.impact().hasDelayLimit());
+        : faults.stream().allMatch(fault -> fault.impact().hasDelayLimit(wait.operation()));
   }
 
   private static boolean isSaturation(Fault fault) {

@@ -16,6 +16,10 @@ public enum Impact {
    */
   SATURATED_DISKS,
   /**
+   * As {@link #OUTAGE} for reads, and as {@link #MASKED} for writes, which need no object store.
+   */
+  OBJECT_STORE_OUTAGE,
+  /**
    * Any number of servers are down or overloaded for less than the read wait limit. No error is
    * allowed.
    */
@@ -41,7 +45,7 @@ public enum Impact {
 
   public boolean allowsLoss(Durability durability) {
     return switch (this) {
-      case MASKED, SATURATED_DISKS, OUTAGE, LONG_OUTAGE -> false;
+      case MASKED, SATURATED_DISKS, OBJECT_STORE_OUTAGE, OUTAGE, LONG_OUTAGE -> false;
       case ONE_COPY_WITHDRAWN, ONE_COPY_ERASED, ONE_COPY_ERASED_IN_OUTAGE, ONE_COPY_CORRUPTED ->
           durability == Durability.DISK;
       case ALL_COPIES_ERASED, ALL_COPIES_CORRUPTED -> true;
@@ -52,9 +56,10 @@ public enum Impact {
     return this == ONE_COPY_CORRUPTED || this == ALL_COPIES_CORRUPTED;
   }
 
-  /** Returns whether the 5 s limits apply. */
-  boolean hasDelayLimit() {
+  /** Returns whether the 5 s limits apply to {@code operation}. */
+  boolean hasDelayLimit(Event.Operation operation) {
     return this == MASKED
+        || (this == OBJECT_STORE_OUTAGE && operation == Event.Operation.WRITE)
         || this == ONE_COPY_WITHDRAWN
         || this == ONE_COPY_ERASED
         || this == ONE_COPY_CORRUPTED;

@@ -81,9 +81,18 @@ final class SimulatedFaults {
     return bucket == null
         ? List.of()
         : List.of(
-            new Kind("object-store-outage", Impact.OUTAGE, server -> degradeBucket(bucket, 1, 10)),
-            new Kind("object-store-errors", Impact.OUTAGE, server -> degradeBucket(bucket, 0.3, 1)),
-            new Kind("slow-object-store", Impact.OUTAGE, server -> degradeBucket(bucket, 0, 10)));
+            new Kind(
+                "object-store-outage",
+                Impact.OBJECT_STORE_OUTAGE,
+                server -> degradeBucket(bucket, 1, 10)),
+            new Kind(
+                "object-store-errors",
+                Impact.OBJECT_STORE_OUTAGE,
+                server -> degradeBucket(bucket, 0.3, 1)),
+            new Kind(
+                "slow-object-store",
+                Impact.OBJECT_STORE_OUTAGE,
+                server -> degradeBucket(bucket, 0, 10)));
   }
 
   private void degradeBucket(SimulatedBucket bucket, double failureProbability, int maxSeconds) {

@@ -90,9 +90,13 @@ final class SimulatedServer {
   }
 
   StorageStatistics getStatistics() {
-    CompletableFuture<ServerStatus> status = server.join().getStatus();
-    scheduler.runUntil(status::isDone, SimulatedCluster.WAIT_LIMIT);
-    return status.join().storage();
+    CompletableFuture<StorageStatistics> statistics = requestStatistics();
+    scheduler.runUntil(statistics::isDone, SimulatedCluster.WAIT_LIMIT);
+    return statistics.join();
+  }
+
+  CompletableFuture<StorageStatistics> requestStatistics() {
+    return server.join().getStatus().thenApply(ServerStatus::storage);
   }
 
   String getName() {

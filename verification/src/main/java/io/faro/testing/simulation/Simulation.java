@@ -152,12 +152,17 @@ public final class Simulation {
           new SimulatedLoad(
               cluster, List.of(Durability.REPLICATED, secondDurability), history::add);
       replicatedShuffles = load::listReplicatedShuffles;
+      FullDiskMonitor fullDisks = new FullDiskMonitor(cluster, load::getTimeMillis);
+      if (cluster.bucket != null) {
+        fullDisks.startSampling();
+      }
       script.accept(load);
       load.finishJobs();
-      if (cluster.overloaded || cluster.bucket != null) {
+      if (cluster.overloaded) {
         // The 5 s limits apply to the waits of a cluster that has capacity.
         history.removeIf(event -> event instanceof Event.Wait);
       }
+      history.removeIf(fullDisks::isWriteAtFullDisks);
       HistoryChecker.findViolations(history).forEach(found -> problems.add(found.toString()));
       checkReclamation(load);
     } catch (SimulationFailure e) {
