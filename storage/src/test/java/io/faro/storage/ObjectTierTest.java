@@ -234,14 +234,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     openServer(1);
     List<Block> blocks = appendAttempts(SHUFFLE, 0, 20);
     uploadGroup();
-    stop(42);
-    for (Path directory : directories) {
-      Path file = directory.resolve(FileNames.REFERENCES);
-      String text = Files.readString(file);
-      Files.writeString(
-          file, text.replaceFirst("(?m)^(index .*).{8}(.{4})$", "$1" + replacement + "$2"));
-    }
-    open();
+    restartWithCorruptIndexes(replacement);
     getCount.set(0);
 
     assertBlocks(readAll(SHUFFLE), blocks);
@@ -250,7 +243,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
   }
 
   @Test
-  void failsReadsInsteadOfOmittingBlocksWhileTheStoreIsUnavailable() {
+  void failsReadsInsteadOfOmittingBlocksWhileTheStoreIsUnavailable() throws IOException {
     openServer(1);
     List<Block> blocks = appendAttempts(SHUFFLE, 0, 20);
     uploadGroup();
@@ -258,8 +251,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     failingOperations.add(Operation.GET);
 
     assertThatThrownBy(() -> fetch(SHUFFLE, entries)).hasMessageContaining("object store");
-    crash();
-    open();
+    restartWithCorruptIndexes("");
     assertThatThrownBy(() -> locate(SHUFFLE)).hasMessageContaining("status 503");
 
     failingOperations.clear();
@@ -438,6 +430,18 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
       erase(directory);
     }
     openServer(serverId);
+  }
+
+  /** Replaces 8 characters of each saved index. */
+  private void restartWithCorruptIndexes(String replacement) throws IOException {
+    stop(42);
+    for (Path directory : directories) {
+      Path file = directory.resolve(FileNames.REFERENCES);
+      String text = Files.readString(file);
+      Files.writeString(
+          file, text.replaceFirst("(?m)^(index .*).{8}(.{4})$", "$1" + replacement + "$2"));
+    }
+    open();
   }
 
   private void uploadGroup() {
