@@ -58,3 +58,16 @@ The longest attempt around the fault, in simulated time, over four orders of the
 
 The expected failure at 1.2 s passes. **One case remains, as a new expected failure:** the fault comes 6 s after the client's start instead of 9 s, and two primaries are in the lost rack. The handshake with the second domain,
 3.3 s in all, is then still in progress, and the attempt takes 5.6 s. Neither connecting at the first long round trip nor allowing for the round trip in a server's last answer changed that by itself, so both were dropped.
+
+**A third attempt made that test pass, and was dropped too.** It connected to the spare as soon as a handshake with a primary had taken 0.75 s. The test fixes the time of the fault, so we varied that.
+The longest attempt in seconds, in simulated time, with two primaries in the lost rack:
+
+| Fault after the client's start | 0 s | 1.8 s | 2.7 s | 3.6 s | 4.5 s | 5.4 s | 6 s | 6.9 s |
+|---|---|---|---|---|---|---|---|---|
+| Round trip of 1.2 s, as released | 4.8 | 4.9 | 5.3 | 6.2 | 7.1 | 5.9 | 5.6 | 4.8 |
+| ... with the early spare | 7.2 | 7.1 | 7.2 | 7.4 | 8.7 | 4.8 | 4.8 | 4.8 |
+| Round trip of 0.8 s, as released | 3.3 | 4.0 | 4.9 | 4.5 | 4.2 | 4.3 | 4.5 | 4.2 |
+| ... with the early spare | 4.7 | 5.2 | 5.7 | 4.3 | 4.3 | 4.5 | 4.3 | 4.3 |
+
+It moves the miss to earlier faults, and enlarges it. With only one primary in the lost rack, the released client takes up to 5.7 s at 0.8 s, 7.0 s at 1 s and 8.4 s at 1.2 s if the fault comes during its first handshakes.
+So the limit is also missed below a round trip of 1 s. A first write takes four round trips without any fault, and only a shorter handshake would leave time for a redirect.
