@@ -57,6 +57,33 @@ They were not measured apart. The first tier alone saves the compiler's time, bu
 **Failover** was mostly the election: 1.6 of 1.9 s in one run. Ratis sleeps for a random 0.7 to 1.4 s and only then checks for silence, so it can take 2.8 s. A shorter maximum would also make a leader step down
 after a shorter `fsync` stall. Instead, a follower whose polls of the leader fail sends Ratis's pre-vote itself after 0.7 s (`EarlyElection`). Two runs with it took 1.9 and 2.6 s; the second shared saturated cores.
 
+## A profile without a peak
+
+A later profile, on 4 cores of an overloaded machine, found nothing large to remove. In cores:
+
+| | Leader | Each follower | Leader during the restart |
+|---|---|---|---|
+| I/O threads | 0.20 | 0.02 | 0.23 |
+| The coordinator's loop | 0.15 | 0 | 0.31 |
+| Ratis and the polls | 0.09 | 0.06 | 0.09 |
+| JIT compilers | 0.09 | 0.05 | 0.51 |
+
+The compilers' time is spread too: no method took more than 0.35 s of the leader's 7 s during the restart. The loop spent 0.16 s on the start command and its retries, in cold code, which probably explains much of that phase's p99.
+
+Two changes remove work that grew with the fleet. Their gains are CPU time in one profiled run each:
+
+| Change | Before | After |
+|---|---|---|
+| The heartbeat of a locked server stops at the first server of another domain, and lists no others | 136 ms | 10 ms |
+| A map delta is sized without a stream, which counted the members first | 378 ms | 304 ms |
+
+That is about 0.01 cores during the restart, and **three alternating runs show no gain.** Other programs decided these figures: the machine's load average was 32 to 112.
+
+| | p99, ms | Cores | During the restart: p99, ms | Cores |
+|---|---|---|---|---|
+| Before | 170, 89, 19 | 0.72, 0.47, 0.67 | 344, 96, 36 | 1.16, 0.82, 0.84 |
+| After | 124, 16, 26 | 0.62, 0.61, 0.63 | 55, 59, 54 | 0.96, 1.23, 1.04 |
+
 ## Liveness
 
 A timestamp on the I/O thread is not enough: a server sends its next heartbeat only after the answer, so a backlog of 1.5 s still looks like silence.

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Decides whether a set of servers may restart now. */
 final class LockAdmission {
@@ -105,8 +106,7 @@ final class LockAdmission {
             () ->
                 applications.listApplicationIdsToCopy().stream()
                     .findFirst()
-                    .filter(
-                        applicationId -> listReceivers(listOtherDomainServers(domain)).isEmpty())
+                    .filter(applicationId -> !hasReceiver(domain))
                     .map(
                         "application %d has a delayed read, and no other domain can take a copy of its blocks"
                             ::formatted));
@@ -134,8 +134,7 @@ final class LockAdmission {
    */
   Optional<String> findExitBlockingReason(ServerRecord server) {
     HeartbeatRequest heartbeat = membership.getActivity(server).getHeartbeat();
-    if (!membership.isLive(server)
-        || listReceivers(listOtherDomainServers(server.getMember().getDomain())).isEmpty()) {
+    if (!membership.isLive(server) || !hasReceiver(server.getMember().getDomain())) {
       return Optional.empty();
     }
     if (heartbeat.getUnderReplicatedBytes() > heartbeat.getDecommissionHoldBytes()) {
@@ -162,13 +161,21 @@ final class LockAdmission {
   }
 
   private List<ServerRecord> listOtherDomainServers(int domain) {
-    return state.getServers().stream()
-        .filter(server -> server.getMember().getDomain() != domain && !server.getDead())
-        .toList();
+    return streamOtherDomainServers(domain).toList();
   }
 
-  private static List<ServerRecord> listReceivers(List<ServerRecord> servers) {
-    return servers.stream().filter(server -> server.getDecommissionMapVersion() == 0).toList();
+  private Stream<ServerRecord> streamOtherDomainServers(int domain) {
+    return state.getServers().stream()
+        .filter(server -> server.getMember().getDomain() != domain && !server.getDead());
+  }
+
+  /** Each heartbeat of a locked server calls this, so it stops at the first match. */
+  private boolean hasReceiver(int domain) {
+    return streamOtherDomainServers(domain).anyMatch(LockAdmission::isReceiver);
+  }
+
+  private static boolean isReceiver(ServerRecord server) {
+    return server.getDecommissionMapVersion() == 0;
   }
 
   private static String describeUnderReplication(ServerRecord server, HeartbeatRequest heartbeat) {
@@ -213,7 +220,8 @@ final class LockAdmission {
   /** If no other domain takes writes, neither a second copy nor headroom can be waited for. */
   private Optional<String> findCopyOrCapacityBlockingReason(
       List<ServerRecord> servers, List<ServerRecord> otherDomainServers) {
-    List<ServerRecord> receivers = listReceivers(otherDomainServers);
+    List<ServerRecord> receivers =
+        otherDomainServers.stream().filter(LockAdmission::isReceiver).toList();
     if (receivers.isEmpty()) {
       return Optional.empty();
     }

@@ -94,8 +94,12 @@ public final class MapEncoder {
   }
 
   private static ByteString concatenate(ByteString header, Collection<ByteString> members) {
-    ByteBuffer buffer =
-        ByteBuffer.allocate(header.size() + members.stream().mapToInt(ByteString::size).sum());
+    // A stream would first count the members, which takes another pass over a TreeMap's view.
+    int byteCount = header.size();
+    for (ByteString member : members) {
+      byteCount += member.size();
+    }
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount);
     header.copyTo(buffer);
     members.forEach(member -> member.copyTo(buffer));
     return UnsafeByteOperations.unsafeWrap(buffer.array());
