@@ -27,10 +27,10 @@ class SuccessorOrdersTest {
 
     assertThat(cluster.servers)
         .allMatch(server -> server.handoverCount == 1 && server.successorStartCount == 1);
-    assertThat(status.getWavesCount()).isEqualTo(60);
+    assertThat(status.getWavesCount()).isEqualTo(50);
     assertThat(status.getEndEpochMillis() - status.getStartEpochMillis())
-        .as("virtual milliseconds of one start and 60 handovers")
-        .isLessThan(66_000);
+        .as("virtual milliseconds of one start and 50 handovers")
+        .isLessThan(56_000);
   }
 
   @Test
