@@ -63,6 +63,7 @@ What remains:
 - A snapshot of running machines copies the ids.
 
 `ClusterCopyTest` simulates 6.5 hours of two clusters, a pause of 7 hours with a store outage of 2, and a recovery that ends with an empty bucket. `ClusterCopyIT` runs the first minute on real processes.
+A build with a probe of 100 s ran the rest with SeaweedFS: all 29 objects stayed for 6 minutes, through a pause of 60 s, and the bucket was empty 116 s after the original's servers were killed.
 
 ## Replaced tests
 
@@ -73,3 +74,5 @@ What remains:
 | `StoreFixture.crash` | Each store gets its own allocator. An upload could allocate after the leak check, and its discarded task then failed the next store's check, in the sixth of six runs. Now 40 of 40 pass. |
 | The expected failure `OverflowTest.clusterFromACopyOfTheCoordinatorsDeletesNoObjectOfTheOriginal` | It is now the first test of `ClusterCopyTest`, which runs longer and checks both directions. |
 | `ObjectTierTest.openServer` | It gives the store an owner id, as a leader does. |
+| `ObjectTierTest.readsAllPartitionsOfAnObjectWithOneRequestBesideItsIndex` | A planned restart keeps the index, so it expects one request instead of two. |
+| `ObjectTierTest.failsReadsInsteadOfOmittingBlocksWhileTheStoreIsUnavailable` | It corrupts the saved index, so that its locate still needs the store. |

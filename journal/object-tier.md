@@ -85,9 +85,52 @@ The changes of one row were not measured apart. After the second row, two causes
   and 700 of those objects together had under 2 MB. Each object costs an index request on each holder, and again after each restart.
   Eight uploads started together at the limit, and the dirty bytes that they caused raised the excess further. With one upload at the limit and eight only at full disks, 12 split groups with 9 MB remained.
 
+## Index requests
+
+A log of every request in one run (mean GET 791 KB) showed 3,693 GETs of indexes, of about 1 KB each, beside 2,444 of data, of 2 MB. There were 906 objects when the write ended. So a peer's first read of each index explains only a quarter of them.
+The others follow restarts, which emptied the cache.
+
+| Option | Why not, or why |
+|---|---|
+| Send the index with the key | It saves that quarter, for an estimated 930 KB. The peer would also free its runs without having read the object. |
+| Fetch it with the first window | A peer that only frees runs needs no block, so this would raise the mean with unused bytes. |
+| Keep every index on disk | Each rewrite of the references would copy them. |
+| **Save the cached ones in a planned stop** | Chosen. Up to 4 MiB are appended to the file of references, and the checksum in the key verifies each. |
+
+## Duplicate uploads
+
+With 1 GiB disks the uploaded ratio was 1.14 and 1.18. In the second run, 522 MB of 3,823 were in two objects, 217 MB of them from the same server. The cause was inferred to be restarts: up to eight PUTs
+end without a record, and a holder that is down cannot tell its peer of them. Waiting for that holder would stop the freeing of every segment with one of its groups.
+Instead the key now names the group, and one LIST finds its objects while a holder does not answer or has not swept. The next run had one duplicate, of 45 MB.
+
+Both changes, on 6 cores of a machine with a load average of 50 to 225, so the times are unreliable:
+
+| Disks | Seed | Write | Read | Throughput ratio | Uploaded ratio | Downloaded ratio | Mean GET | LISTs |
+|---|---|---|---|---|---|---|---|---|
+| 128 MiB, before | 901 | 73.4 s | 19.3 s | | 1.04 | 2.16 | 791 KB | 123 |
+| 128 MiB | 7411 | 65.4 s | 11.5 s | 0.92 | 1.01 | 2.01 | 1,224 KB | 298 |
+| 128 MiB | 7521 | 72.8 s | 12.1 s | 0.82 | 1.01 | 2.16 | 1,278 KB | 355 |
+| 128 MiB | 7631 | 63.6 s | 21.2 s | 1.35; the load slowed its baseline | 1.01 | 2.18 | 1,264 KB | 272 |
+| 1 GiB, before | 902 | 36.7 s | 11.4 s | | 1.14 | 1.42 | 2,744 KB | 53 |
+| 1 GiB, saved indexes only | 903 | 32.9 s | 8.7 s | | 1.18 | 1.74 | 3,279 KB | 59 |
+| 1 GiB | 904 | 61.3 s | 8.0 s | | 1.03 | 1.44 | 3,070 KB | 180 |
+| 1 GiB | 7741 | 43.3 s | 16.9 s | | 1.02 | 2.10 | 3,375 KB | 85 |
+| 1 GiB | 7851 | 45.5 s | 19.5 s | | 1.05 | 2.57 | 3,393 KB | 96 |
+
+The writes on 1 GiB disks were slower after the change. Whether the listings or the load caused that was not determined.
+
+## The limits of 5 s
+
+The simulation with an object store used to check none of them. With all of them checked, 5 seeds failed, with writes that waited up to 17 s; that run of 150 seeds was stopped before its end. Each simulated disk has 3/4 of a buffer,
+so writers fill them, and then wait for uploads. No limit can hold there: the store's speed is then the fleet's.
+
+The check now omits only the writes during which a server had no room for a push, and the reads during a fault of the store. Writes during such a fault are checked, because the store is off the path of acknowledgements.
+In 150 seeds it omitted 572 of 7,014 waits for writes, and found no violation.
+
 ## Not done
 
-- Small groups could stay on disk and be compacted, and a peer could get a new object's index with its key. Both would raise the mean GET.
+- Small groups could stay on disk and be compacted, which would raise the mean GET.
+- A restart discards the cached windows, which is probably why twice the uploaded bytes are downloaded during rolling restarts.
 - A reference costs an estimated 750 bytes of heap on each holder, of which the heap budget counts 512.
 - An object with deleted attempts is not rewritten.
 - "Coldest" is the oldest. Nothing predicts which data is read next.
