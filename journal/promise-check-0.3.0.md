@@ -91,11 +91,12 @@ The new runs and `random-faults` checked over 100,000 reads, 400 waves and 450 h
 | `upgrades`, up to three servers in a wave | 5132 | 44 | 3 | 10% | 122 of 189 s | Passed |
 | `admission`, without that listing | 5131 | 12 | 1 | 12% | 77 of 117 s | Passed |
 | `faults`, four kinds | 5133 | 44 | 4 | 1% | 226 of 241 s | Timed out while all servers started empty, so its history was not checked |
+| `faults` with a Spark job, only `rolled_back_disks` | 5101 | 6 | 20 | 24% | 82 of 308 s | Passed |
 
 ## Delays
 
 - **Seed 5101.** All five came in one `rolled_back_disks` fault, during 37 s in which the cores were almost never idle, because two other runs shared them. The guarantees exclude a client that is starved of CPU.
-  No other cause was found, and none was ruled out.
+  With the same load and 20 such faults on less busy cores, the longest delay of a `replicated` job was 1.4 s. That points to the CPU, but the five were not traced.
 - **Seed 5111.** Two jobs of over 50 MB wrote through disks of 64 MiB during a decommission, with the cores 0 to 3% idle. The checker adds up their attempts, the work included; the longest took 2.5 s.
   With the same load and no other run beside it (seed 5130), the longest operation in a decommission took 0.3 s.
 - The delays on 44 servers after all restart empty remain unexplained: 8 cores cannot start 44 JVMs without saturation.
