@@ -4,7 +4,7 @@
 
 The target is a job time within 10% of Flink's built-in blocking shuffle. [At first](flink.md#speed), 1 GB took about 40% longer.
 
-All figures are from `throughput --engine flink` with Flink 2.2.0. Six task slots and three servers shared 6 cores of a busy Intel Xeon machine, on which one variant's times differ by up to 30%.
+All figures are from `throughput --engine flink` with Flink 2.2.0. Six task slots and three servers shared 6 cores of a busy Intel Xeon machine, on which one variant's times differ by up to 85%.
 
 ## Profile
 
@@ -36,6 +36,11 @@ Medians of 7 jobs after 16, in alternating runs:
 | Faro before | 1.65, 1.55 | 5.1, 5.2 | 2.1, 2.2 |
 | Faro after | 1.50, 1.25 | 5.0, 4.3 | 2.3, 2.0 |
 
+Three more rounds after 20 jobs, at load averages of 50 to 200, gave 1.57, 1.38 and 1.74 s for the built-in shuffle, 1.11, 1.12 and 1.45 without compression, 1.57, 2.88 and 2.44 for Faro before, and 1.75, 2.22 and 1.97 after.
+
+**The target is not met on shared cores.** In the five rounds, Faro took 0, 8, 11, 60 and 13% longer than the built-in shuffle, and 4 to 98% longer than without compression. The servers' CPU time for two copies remains.
+The job times are too noisy to give the change's own gain.
+
 | Not built | Share of the profile that it could save |
 |---|---|
 | A frame buffer for each partition instead of the sort buffer | At most 2.5%, for one copy |
@@ -45,7 +50,7 @@ Medians of 7 jobs after 16, in alternating runs:
 ## Small jobs
 
 The first figures for 10 MB were means of 15 jobs. After 140 jobs, one took 0.143 to 0.145 s on Faro and 0.158 to 0.161 s with the built-in shuffle, in one run each before the change above.
-So registration and the requests to the master were a wrong guess: the gap belongs to the warm-up. A producer waits about 10 ms for its commit on these cores.
+That suggests that the gap belongs to the warm-up, and not to the registration or the requests to the master. A producer waits about 10 ms for its commit on these cores.
 
 ## Threads
 

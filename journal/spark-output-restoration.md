@@ -30,4 +30,4 @@ Outputs that Spark or the program unregisters are not remembered. That also keep
 No test covers the race with a late task, or a restoration under Comet, which uses the same `MapUpload.commit`.
 
 **A wrong test.** `ServerFailureIT.readsRandomShuffleWhenItsServersReturn`, the expected failure, still failed with the fix. It killed all servers directly after the write, when both copies were only in memory,
-so the restarted servers proved a real loss. It now flushes the servers first, and its assertion is unchanged.
+so the restarted servers proved a real loss. It now flushes the servers first, and its assertion is unchanged. With the restoration disabled, it and the first three tests above fail on both versions.
