@@ -106,3 +106,44 @@ Two of the three runs were spoilt by too few load machines, and the number and o
 3. Do 1,000 servers, 20 at a time, hold the load and finish in 300 s?
 
 The first needs 384 cores, the second 64 more for the Java processes, and the third about 920. The faults are not repeated on a fleet, because one machine reproduces the delay after a rack's loss.
+
+## The repeat to a rebuild
+
+Seed 4101 on `34370175`, with the machines above, five Java processes on each of eight, and the mix at 1.32 MB/s for each server, so that the wide job completes the peak. Servers received 105% of it,
+failed and speculative attempts included. **By a mistake in an option it had 1,587 applications, not 3,000.** No load machine was under 44% idle.
+
+All 115,579 jobs were right, with no failure or recomputed map, and the 1,121 recorded jobs had no violation.
+
+| | Target | Measured |
+|---|---|---|
+| Duration | 120 s | **138 s:** 12 s for the version check, 18 s for the first successors, 95 s for 20 waves, 13 s for the coordinators |
+| Added p99 and maximum | 0.1 s or the noise, 2 s | **0.55 s, 2.8 s;** noise 0.36 s, and at most 2.1 s |
+| ... by machine: Spark; Java | | 0.24 to 0.37 s; 0.62 to 0.85 s |
+| The wide job: last undisturbed; overlapping the upgrade | 5% longer | 196 s; 197 to 203 s. Its pacing and read delay take about 190 s of that. |
+| Busiest server over the mean | 1.5 | 1.15 |
+| Longest redirect; most servers of a group | 1 s; 3 | 0.70 s; **4** |
+| Most under-replicated bytes | 0 | **10 MB** |
+| Cores of a server, before and during the upgrade | | 0.10, 0.22 |
+| Busy share of the machines during it: servers, leader, Spark, Java | | 60%, 25%, 34%, 38% |
+
+**The choice of the shortest flush worked, and gained little.** The flush set the tail of 4 waves instead of 12, but a wave still took 4.7 s instead of 4.9. The last server was now nearly always on a machine that was
+over 80% busy or had a third of its time stolen. The eight servers of a machine share a rack, and so a few domains, and their successors start together on its four cores: 7 s in the median, and up to 19 s.
+The 30 s before the first wave have the same cause. A host with one server has neither, but no run shows that.
+
+## The repeat from 0.2.1
+
+Seed 4102, without racks, with 3,064 applications, and two or three Java processes on each of 16 machines. Servers received 106% of the peak, so this run is valid. A first start of the load was stopped after 30 s, to correct the number of applications.
+
+The upgrade took **660 s,** of which the leader of 0.2.1 waited 379 s for standby loads. `finalize` passed under load. All 219,957 jobs were right, with no failure or recomputed map, and no server was declared dead.
+The 1,918 recorded jobs had no violation, so the four of the first run did not recur.
+
+| Machines | Added p99, s | Maximum, s |
+|---|---|---|
+| Ten with Spark and the plugin of 0.2.1 | 0.26 to 0.73 | 2.2 |
+| Eight with two Java processes | 0.74 to 1.8 | 4.8 |
+| Five with three | 1.3 to 3.6 | 9.5 |
+| Three with three, and 20 to 24% of their time stolen | **8.7, 9.1, 61** | **96** |
+| All; noise 1.0 s | **13** | **96** |
+
+**The nine processes on the last three machines broke the limit of 5 s for redirects,** with up to 23 s on the worst. Before `finalize` each of a process's 75 applications has its own connections, so these machines had up to 34,000 sockets.
+They had under 15% of idle time for 7, 26 and 226 s, and no such interval was found on three others. The wide job took at most 3% longer.
