@@ -262,7 +262,7 @@ public final class Applications {
     recordTraffic(inventory.getTraffic());
     addOrders(usage, wasAbsent, response);
     if (complete) {
-      deletions.recordApplied(serverId, inventory, response.getDeletionsList());
+      deletions.recordApplied(serverId, inventory);
     }
     if (endedIds == null) {
       endedIds = RecentDeletions.newBuilder().addAllEndedIdDeltas(ids.encodeEndedIds()).build();

@@ -18,6 +18,8 @@ import io.faro.transport.proto.ShuffleDeletion;
 import io.faro.transport.proto.ShuffleUsage;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -30,7 +32,7 @@ import java.util.function.BiPredicate;
 
 /**
  * The shuffle deletions that servers may still have to apply. The oldest is forgotten when the
- * table is full, but never before every running server has applied it.
+ * table is full, but never before every running server has applied its watermark.
  */
 final class Deletions {
   private static final int MAX_DELETIONS = 200_000;
@@ -65,12 +67,29 @@ final class Deletions {
     this.sequenceId = sequenceId;
     this.writer = writer;
     this.state = writer.getState();
+    for (ShuffleDeletion deletion : listByEstimatedAge(state)) {
+      addAttemptBytes(deletion.getApplicationId(), deletion.getAttempts().size());
+      appendDeletion(deletion);
+    }
+  }
+
+  /**
+   * The state orders deletions only within an application, so this interleaves the applications
+   * evenly. A recent deletion among the oldest would block a full table until servers report again.
+   */
+  private static List<ShuffleDeletion> listByEstimatedAge(ClusterState state) {
+    record Entry(ShuffleDeletion deletion, double position) {}
+    List<Entry> entries = new ArrayList<>();
     for (ApplicationRecord application : state.getApplications()) {
-      for (ShuffleDeletion deletion : state.getDeletions(application.getApplicationId()).values()) {
-        addAttemptBytes(deletion.getApplicationId(), deletion.getAttempts().size());
-        appendDeletion(deletion);
+      Collection<ShuffleDeletion> deletions =
+          state.getDeletions(application.getApplicationId()).values();
+      double rank = 0;
+      for (ShuffleDeletion deletion : deletions) {
+        entries.add(new Entry(deletion, ++rank / deletions.size()));
       }
     }
+    entries.sort(Comparator.comparingDouble(Entry::position));
+    return entries.stream().map(Entry::deletion).toList();
   }
 
   /** Records all of {@code deletions}, or none with a failure that the driver retries. */
@@ -135,16 +154,18 @@ final class Deletions {
   }
 
   /**
-   * Records that a server has applied all but {@code missed}. A delta shows that only for the
-   * deletions up to its cursor.
+   * Records that a server has applied all but the watermarks that its inventory lacks. A delta
+   * shows that only for the deletions up to its cursor. Attempts do not count, because no inventory
+   * confirms them while their shuffle lives.
    */
-  void recordApplied(int serverId, Inventory inventory, List<ShuffleDeletion> missed) {
+  void recordApplied(int serverId, Inventory inventory) {
     long appliedSequence =
         inventory.getBaseSequence() == 0 ? lastSequence : inventory.getDeletionCursor().getIndex();
-    for (ShuffleDeletion deletion : missed) {
-      Key key = getKey(deletion);
-      appliedSequence =
-          Math.min(appliedSequence, Objects.requireNonNull(sequencesByKey.get(key)) - 1);
+    for (ApplicationUsage usage : inventory.getApplicationsList()) {
+      for (ShuffleDeletion missed : findDeletions(usage, Deletions::raisesWatermark)) {
+        long sequence = Objects.requireNonNull(sequencesByKey.get(getKey(missed)));
+        appliedSequence = Math.min(appliedSequence, sequence - 1);
+      }
     }
     appliedSequencesByServerId.put(serverId, appliedSequence);
   }

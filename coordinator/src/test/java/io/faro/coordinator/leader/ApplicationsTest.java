@@ -155,6 +155,22 @@ class ApplicationsTest {
   }
 
   @Test
+  void recentDeletionDoesNotBlockAFullTableAfterAFailover() {
+    long otherId = register("second");
+    deleteShuffles(otherId, 199_999);
+    storeShuffles(server, applicationId, 1);
+    server.appliesDeletions = false;
+    deleteShuffles(applicationId, 1);
+    cluster.failOver();
+    cluster.runSeconds(5);
+
+    renewLease(otherId, newDeletion(200_000, 1));
+
+    assertThat(readState().getDeletions(otherId)).containsKey(200_000).doesNotContainKey(0);
+    assertThat(readState().getDeletions(applicationId)).containsKey(0);
+  }
+
+  @Test
   void deletionsEndWithTheirApplication() {
     deleteShuffles(applicationId, 100);
     assertThat(readState().getDeletionCount()).isEqualTo(100);

@@ -67,6 +67,31 @@ class AttemptDeletionTest {
     assertThat(deleteAttempts(id, 1, attemptIds)).isTrue();
   }
 
+  @Test
+  void attemptsOfAStoredShuffleDoNotBlockAFullTable() {
+    long id = registerApplication("first");
+    assertThat(deleteAttempts(id, 0, 1)).isTrue();
+    cluster.servers.get(0).inventory =
+        Inventory.newBuilder()
+            .addApplications(
+                ApplicationUsage.newBuilder()
+                    .setApplicationId(id)
+                    .addShuffles(ShuffleUsage.getDefaultInstance()))
+            .build();
+    for (int batch = 0; batch < 20; batch++) {
+      RenewLeaseRequest.Builder request = RenewLeaseRequest.newBuilder();
+      for (int index = 1; index <= 10_000; index++) {
+        request.addDeletions(newDeletion(batch * 10_000 + index).setBelowAttemptId(1));
+      }
+      cluster.runSeconds(3);
+      renewLease(id, request);
+    }
+
+    assertThat(ClusterState.fromSnapshot(cluster.log.getCommittedState()).getDeletions(id).keySet())
+        .hasSize(200_000)
+        .doesNotContain(0);
+  }
+
   private long registerApplication(String name) {
     return cluster.registerApplication(RegisterApplicationRequest.newBuilder().setRequestId(name));
   }
