@@ -147,3 +147,36 @@ The 1,918 recorded jobs had no violation, so the four of the first run did not r
 
 **The nine processes on the last three machines broke the limit of 5 s for redirects,** with up to 23 s on the worst. Before `finalize` each of a process's 75 applications has its own connections, so these machines had up to 34,000 sockets.
 They had under 15% of idle time for 7, 26 and 226 s, and no such interval was found on three others. The wide job took at most 3% longer.
+
+## 1,000 servers
+
+Seed 4103 on `c1d6f7cb`, to a rebuild, 20 at a time: 25 racks on 125 machines of 4 cores, coordinators of 8 cores, 100 Spark drivers and 100 Java processes with 3,027 applications, and a wide job of 7.5 GB in 1,000 x 10,000
+on 15 executors. That is 936 cores. The stated mix was 1.32 MB/s for each server, and with the wide job the servers received 105% of the peak. [Whole waves](wave-scheduling.md#domains-of-whole-waves) were added for this run, which would have had 60.
+
+All 348,496 jobs were right, with no failure or recomputed map. The 1,284 recorded jobs had no violation, and no server was declared dead.
+
+| | Target | Measured |
+|---|---|---|
+| Duration | 300 s | 258 s: 17 s for the version check, 10 s for the first successors, 215 s for 50 waves, 15 s for the coordinators |
+| Added p99 | 0.1 s or the noise | 0.97 s; noise 1.02 s |
+| ... without the two starved machines below | | **0.61 s;** noise 0.31 s |
+| Maximum; without them | 2 s | **28 s; 3.7 s** |
+| The wide job: undisturbed; overlapping the upgrade | 5% longer | 208 to 221 s; **264**, 219, 212, **233**, 216, 216 and 224 s |
+| Longest redirect; most servers of a group | 1 s; 3 | **6.8 s; 7** |
+| Busiest server over the mean | 1.5 | 1.22 |
+| Most under-replicated bytes | 0 | **151 MB** |
+| Cores of a server, before and during the upgrade | | 0.11, 0.18 |
+| Busy share of the machines during it: servers, leader, Spark, Java, executors | | 56%, 27%, 36%, 40%, 33% |
+
+**The p99 equals the noise only because both had a starved machine.** A Spark machine had half of its CPU time stolen for three minutes before the upgrade, which made the noise. A Java machine lost 20 to 41% for 75 s during it,
+and was 4% idle. Its five processes had the only redirects over the limit of 5 s, and all delays over 3.7 s but the Spark machine's. The wide job's 264 s were not traced; it wrote before the upgrade and read during it.
+
+**The run found a bug.** After the leadership moved, 862 lease renewals failed within two minutes, most with a timeout after 30 s. The applications had filled the table of 200,000 deletions, and the new leader could forget none:
+
+- It ordered the table by application, so recent deletions were among the first, and the servers needed two inventories of 15 s each to confirm them.
+- The deleted attempts of a stored shuffle counted as unapplied whenever a server listed that shuffle.
+
+The leases themselves were extended and no job failed, but deletions waited. The leader now interleaves the applications, and only watermarks count. Each cause has a unit test that fails without its fix; the fix has not run on a fleet.
+With a full table, deletions still wait for one inventory of every server after a failover.
+
+The three repeats took 636 core-hours.
