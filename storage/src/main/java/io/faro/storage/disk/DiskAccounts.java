@@ -16,8 +16,12 @@ import org.jspecify.annotations.Nullable;
  * The waiting steps of one disk, and who has used it recently. The tenant with the least usage for
  * its weight goes next. Within it, the reads and each kind of write take turns in the same way.
  * Among the reads, an application's and a shuffle's backlog counts as usage too, so small ones end
- * first. Both decay, so nothing starves, and idle time earns only a bounded burst. See
- * journal/tenant-isolation.md. Not thread-safe.
+ * first. Both decay, so nothing starves, and idle time earns only a bounded burst.
+ *
+ * <p>Reads and group commits are <i>foreground</i> steps: a request waits for them. A tenant or an
+ * application is <i>light</i> beside another if its foreground usage is under half of the other's
+ * usage. Its foreground steps then go first. They are still charged, so its write-behind or the
+ * larger readers repay them, and the shares hold. See journal/tenant-isolation.md. Not thread-safe.
  */
 final class DiskAccounts {
   /** Usage decays by a factor of e in this time. */
@@ -40,6 +44,9 @@ final class DiskAccounts {
   /** Tenants whose usage differs by less than this factor count as even. */
   private static final double EVEN_USAGE_FACTOR = 1.05;
 
+  /** An account is light beside one whose usage is this many times its foreground usage. */
+  private static final int LIGHT_USAGE_FACTOR = 2;
+
   /** The key of a tenant's account for reads. Those for writes have a {@link WriteKind}. */
   private static final Object READS = "reads";
 
@@ -55,6 +62,9 @@ final class DiskAccounts {
     double usage;
 
     double backlog;
+
+    /** The part of {@link #usage} that foreground steps have caused. */
+    double foregroundUsage;
 
     /** The backlog without decay. */
     long waitingBytes;
@@ -78,6 +88,13 @@ final class DiskAccounts {
     double getDemand() {
       return usage + backlog;
     }
+
+    /** A high weight does not count, or its foreground steps would starve its write-behind. */
+    boolean isLightBeside(Account other) {
+      return !equals(other)
+          && LIGHT_USAGE_FACTOR * foregroundUsage * Math.max(1, other.weight / weight)
+              < other.usage;
+    }
   }
 
   /** One task for a thread of the disk. */
@@ -85,6 +102,7 @@ final class DiskAccounts {
     final Runnable task;
     final boolean writing;
     final long costBytes;
+    private final boolean foreground;
     private final Account tenant;
     private final Account leaf;
 
@@ -96,12 +114,14 @@ final class DiskAccounts {
     private Step(
         Runnable task,
         boolean writing,
+        boolean foreground,
         long costBytes,
         Account tenant,
         Account leaf,
         @Nullable Account application) {
       this.task = task;
       this.writing = writing;
+      this.foreground = foreground;
       this.costBytes = costBytes;
       this.tenant = tenant;
       this.leaf = leaf;
@@ -111,6 +131,23 @@ final class DiskAccounts {
     /** Returns whether this step's tenant has had more than its share beside that of another. */
     boolean isAheadOf(Step other) {
       return tenant.getWeightedUsage() > EVEN_USAGE_FACTOR * other.tenant.getWeightedUsage();
+    }
+
+    /**
+     * Returns whether this is a foreground step, and {@code other} is its tenant's write-behind or
+     * belongs to a tenant or application beside which its own is light.
+     */
+    boolean isMoreUrgentThan(Step other) {
+      if (!foreground) {
+        return false;
+      }
+      if (!tenant.equals(other.tenant)) {
+        return tenant.isLightBeside(other.tenant);
+      }
+      return !other.foreground
+          || (application != null
+              && other.application != null
+              && application.isLightBeside(other.application));
     }
   }
 
@@ -145,7 +182,7 @@ final class DiskAccounts {
     Account tenant = getTenant(tenants.getTenantId(shuffle.applicationId()));
     Account application = tenant.getChild(READS).getChild(shuffle.applicationId());
     Account leaf = application.getChild(shuffle.shuffleId());
-    addStep(new Step(task, false, costBytes, tenant, leaf, application), continuation);
+    addStep(new Step(task, false, true, costBytes, tenant, leaf, application), continuation);
   }
 
   void addWrite(
@@ -155,7 +192,8 @@ final class DiskAccounts {
     leaf.weight = priority.weight;
     Account application =
         priority.chargedToServer ? null : tenant.getChild(READS).getChild(applicationId);
-    addStep(new Step(task, true, costBytes, tenant, leaf, application), false);
+    boolean foreground = lane.kind().isGroupCommit();
+    addStep(new Step(task, true, foreground, costBytes, tenant, leaf, application), false);
   }
 
   /** Returns the step that should start next, of those that may, or null. */
@@ -167,8 +205,16 @@ final class DiskAccounts {
     double nextUsage = Double.POSITIVE_INFINITY;
     for (Account tenant : root.waitingChildren) {
       double usage = tenant.getWeightedUsage() * (isDeferrable(tenant) ? DEFERRAL_FACTOR : 1);
-      Step step = usage < nextUsage ? findNextStep(tenant, mayRead, mayWrite) : null;
+      Step step =
+          isLightTenant(tenant)
+              ? findNextStep(tenant, mayRead, mayWrite, /* mayWriteBehind= */ false)
+              : null;
       if (step != null) {
+        usage = Math.min(usage, LIGHT_USAGE_FACTOR * tenant.foregroundUsage / tenant.weight);
+      } else if (usage < nextUsage) {
+        step = findNextStep(tenant, mayRead, mayWrite, /* mayWriteBehind= */ true);
+      }
+      if (step != null && usage < nextUsage) {
         next = step;
         nextUsage = usage;
       }
@@ -182,7 +228,9 @@ final class DiskAccounts {
    */
   private Step findSmallRead(Step serverStep) {
     for (Account tenant : root.waitingChildren) {
-      Step step = findNextStep(tenant, /* mayRead= */ true, /* mayWrite= */ false);
+      Step step =
+          findNextStep(
+              tenant, /* mayRead= */ true, /* mayWrite= */ false, /* mayWriteBehind= */ false);
       if (step != null && hasPrecedence(step, serverStep)) {
         return step;
       }
@@ -194,8 +242,10 @@ final class DiskAccounts {
   void startStep(Step step) {
     step.leaf.waitingSteps.remove();
     double cost = step.costBytes * scale;
+    double foregroundCost = step.foreground ? cost : 0;
     for (Account account = step.leaf; account.parent != null; account = account.parent) {
       account.usage += cost;
+      account.foregroundUsage += foregroundCost;
       account.backlog -= step.backlog;
       account.waitingBytes -= step.costBytes;
       if (!account.isWaiting()) {
@@ -205,6 +255,7 @@ final class DiskAccounts {
     }
     if (step.writing && step.application != null) {
       step.application.usage += cost;
+      step.application.foregroundUsage += foregroundCost;
     }
   }
 
@@ -232,10 +283,33 @@ final class DiskAccounts {
             < requireNonNull(running.application).usage;
   }
 
-  /** Returns the usage of a tenant's other waiting applications, if each were like this one. */
+  /**
+   * Returns the foreground usage of a tenant's other waiting readers, if each were like this one.
+   */
   private double extrapolateReadUsage(Account application) {
     int otherCount = requireNonNull(application.parent).waitingChildren.size() - 1;
-    return (application.usage + application.waitingBytes * scale) * Math.max(1, otherCount);
+    return (application.foregroundUsage + application.waitingBytes * scale)
+        * Math.max(1, otherCount);
+  }
+
+  private boolean isLightTenant(Account tenant) {
+    for (Account other : root.children.values()) {
+      if (!other.equals(server) && tenant.isLightBeside(other)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether it would be light beside a waiting reader even if all others were like it. */
+  private boolean isLightReader(Account application) {
+    double lightUsage = LIGHT_USAGE_FACTOR * extrapolateReadUsage(application);
+    for (Account other : requireNonNull(application.parent).waitingChildren) {
+      if (!other.equals(application) && lightUsage < other.usage) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isDeferrable(Account tenant) {
@@ -275,12 +349,17 @@ final class DiskAccounts {
     server.weight = Math.max(1, tenantWeight) * factor;
   }
 
-  private @Nullable Step findNextStep(Account tenant, boolean mayRead, boolean mayWrite) {
+  private @Nullable Step findNextStep(
+      Account tenant, boolean mayRead, boolean mayWrite, boolean mayWriteBehind) {
     Step next = null;
     double nextUsage = Double.POSITIVE_INFINITY;
     for (Account lane : tenant.waitingChildren) {
       boolean writing = !lane.waitingSteps.isEmpty();
-      if (writing ? !mayWrite : !mayRead) {
+      boolean mayStart =
+          writing
+              ? mayWrite && (mayWriteBehind || lane.waitingSteps.element().foreground)
+              : mayRead;
+      if (!mayStart) {
         continue;
       }
       Account leaf = lane;
@@ -288,6 +367,7 @@ final class DiskAccounts {
       if (!writing) {
         Account application = findLeastDemand(lane);
         leaf = findLeastDemand(application);
+        usage /= isLightReader(application) ? LIGHT_USAGE_FACTOR : 1;
         // An application far within its share does not wait for writes because of others' reads.
         usage = Math.min(usage, 2 * extrapolateReadUsage(application));
       }
@@ -312,6 +392,7 @@ final class DiskAccounts {
   /** Returns whether {@code account} may be dropped. */
   private boolean rescale(Account account, double factor) {
     account.usage *= factor;
+    account.foregroundUsage *= factor;
     account.backlog *= factor;
     account.waitingSteps.forEach(step -> step.backlog *= factor);
     account.children.values().removeIf(child -> rescale(child, factor) && !child.equals(server));

@@ -1,5 +1,7 @@
 package io.faro.storage.disk;
 
+import static io.faro.storage.file.FileAccess.ALIGNMENT;
+
 import io.faro.core.ShuffleKey;
 import io.faro.core.TenantTable;
 import io.faro.storage.disk.DiskAccounts.Step;
@@ -17,6 +19,12 @@ import java.util.function.LongSupplier;
 public final class DiskQueue {
   /** The cost of one access beyond its blocks: a seek, or a part of an index. */
   public static final int ACCESS_COST_BYTES = 16 << 10;
+
+  /**
+   * A disk that has never reached 100 MiB/s transfers less in the time of an access, so a read's
+   * access costs less there, down to its alignment.
+   */
+  private static final int ACCESSES_PER_SECOND = 6400;
 
   static final int READ_THREADS = 10;
   static final int WRITE_THREADS = 8;
@@ -38,6 +46,11 @@ public final class DiskQueue {
    */
   private static final int YIELDING_BYTES_DIVISOR = 500;
 
+  /**
+   * A step of over 5 ms does not start beside a more urgent one, whose bandwidth it would halve.
+   */
+  private static final int LONG_STEP_BYTES_DIVISOR = 200;
+
   private static final int MIN_RUNNING_BYTES = 64 << 10;
   private static final long METER_WINDOW_BYTES = 16 << 20;
 
@@ -52,6 +65,7 @@ public final class DiskQueue {
   private int readCount;
   private int writeCount;
   private long tick;
+  private volatile long peakBytesPerSecond;
 
   /** The time with a write in progress, up to {@link #writeStartNanos}. */
   private long writeNanos;
@@ -79,7 +93,9 @@ public final class DiskQueue {
    */
   public Executor getReadExecutor(
       ShuffleKey shuffle, int runCount, long blockBytes, boolean continuation) {
-    long costBytes = (long) runCount * ACCESS_COST_BYTES + blockBytes;
+    long accessBytes =
+        Math.min(ACCESS_COST_BYTES, Math.max(ALIGNMENT, peakBytesPerSecond / ACCESSES_PER_SECOND));
+    long costBytes = runCount * accessBytes + blockBytes;
     return task -> updateSteps(() -> accounts.addRead(shuffle, costBytes, continuation, task));
   }
 
@@ -154,8 +170,12 @@ public final class DiskQueue {
   private boolean hasRoom(Step step) {
     long runningBytes = 0;
     boolean yields = false;
+    boolean isLong = step.costBytes > bandwidth.getBytesPerSecond() / LONG_STEP_BYTES_DIVISOR;
     for (Running running : runningSteps) {
       if (tick - running.startTick < 2 && !accounts.hasPrecedence(step, running.step)) {
+        if (isLong && running.step.isMoreUrgentThan(step) && !step.isMoreUrgentThan(running.step)) {
+          return false;
+        }
         runningBytes += running.step.costBytes;
         yields |= step.isAheadOf(running.step);
       }
@@ -185,6 +205,7 @@ public final class DiskQueue {
       readCount--;
     }
     bandwidth.finish(nanoClock.getAsLong(), running.step.costBytes);
+    peakBytesPerSecond = Math.max(peakBytesPerSecond, bandwidth.getBytesPerSecond());
   }
 
   private void countWrite(int difference) {

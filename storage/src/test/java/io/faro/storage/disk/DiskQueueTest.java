@@ -174,6 +174,81 @@ class DiskQueueTest {
     assertThat(Collections.frequency(completedSteps, "victim")).isEqualTo(6);
   }
 
+  /** The flush has charged the victim with more than half of the aggressor's usage. */
+  @Test
+  void aSmallJobPassesItsTenantsFlushOfItsOwnBlocks() {
+    repeatReads("aggressor", 1, 100);
+    repeatWrite("flush", new WriteLane(WriteKind.BACKGROUND, 0), WritePriority.BLOCKING, 1);
+    repeatWrite("flush", new WriteLane(WriteKind.BACKGROUND, 0), WritePriority.BLOCKING, 2);
+    runSteps(400);
+    completedSteps.clear();
+
+    submitReads("victim", new ShuffleKey(2, 0), 128 << 10, 6);
+
+    runSteps(7);
+    assertThat(Collections.frequency(completedSteps, "victim")).isEqualTo(6);
+  }
+
+  @Test
+  void aSmallJobPassesBothTenantsWhileItsWriteBehindUsesUpItsShare() {
+    repeatReads("aggressor", 1, 100);
+    WriteLane lane = new WriteLane(WriteKind.BACKGROUND, OTHER_TENANT_ID);
+    repeatWrite("flush", lane, WritePriority.BLOCKING, OTHER_APPLICATION_ID);
+    repeatWrite("flush", lane, WritePriority.BLOCKING, OTHER_APPLICATION_ID);
+    runSteps(400);
+    completedSteps.clear();
+
+    submitReads("victim", new ShuffleKey(OTHER_APPLICATION_ID, 0), 128 << 10, 6);
+
+    runSteps(7);
+    assertThat(Collections.frequency(completedSteps, "victim")).isEqualTo(6);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,0.5,0.25", "3,0.25,0.5", "9,0.1,0.6"})
+  void theReadsOfALightTenantChangeNoShareAndDoNotStarveItsFlush(
+      int weight, double expectedOtherShare, double expectedFlushShare) {
+    tenants.setWeights(Map.of(OTHER_TENANT_ID, weight));
+    repeatReads("other", 1, 20);
+    repeatReads("read", OTHER_APPLICATION_ID, 20);
+    WriteLane lane = new WriteLane(WriteKind.BACKGROUND, OTHER_TENANT_ID);
+    repeatWrite("flush", lane, WritePriority.BLOCKING, OTHER_APPLICATION_ID);
+    repeatWrite("flush", lane, WritePriority.BLOCKING, OTHER_APPLICATION_ID);
+
+    assertThat(measureShare("other")).isCloseTo(expectedOtherShare, within(0.02));
+    assertThat(measureShare("flush")).isCloseTo(expectedFlushShare, within(0.03));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, OTHER_APPLICATION_ID})
+  void noLongStepStartsBesideTheIndexReadOfASmallJob(long victimId) {
+    repeatReads("aggressor", 1, 100);
+    runSteps(400);
+    submitReads("victim", new ShuffleKey(victimId, 0), 0, 1);
+
+    runSteps(1);
+
+    assertThat(startedSteps).hasSize(1);
+    runSteps(1);
+    assertThat(completedSteps).last().isEqualTo("victim");
+    assertThat(startedSteps).as("the aggressor continues").hasSize(1);
+  }
+
+  /** Both tenants read 64 KiB in a step, one with four accesses and the other with one. */
+  @ParameterizedTest
+  @CsvSource({"5242880,0.459", "1073741824,0.385"})
+  void anAccessCostsFewerBytesOnASlowDisk(long bytesPerSecond, double expectedShare) {
+    diskBytesPerSecond = bytesPerSecond;
+    for (int index = 0; index < 20; index++) {
+      repeatStep(
+          "scattered", cost -> queue.getReadExecutor(new ShuffleKey(1, 0), 4, 64 << 10, false));
+      ShuffleKey other = new ShuffleKey(OTHER_APPLICATION_ID, 0);
+      repeatStep("contiguous", cost -> queue.getReadExecutor(other, 1, 64 << 10, false));
+    }
+
+    assertThat(measureShare("scattered")).isCloseTo(expectedShare, within(0.01));
+  }
+
   @Test
   void anApplicationsWritesDelayItsOwnReads() {
     repeatReads("writer", 1, 4);
