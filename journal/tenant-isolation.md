@@ -67,6 +67,8 @@ The bold ratios miss the target of 10%. Over 40 s, the ratio for writes varied f
 - **A read could overtake a write by its own application's usage.** Each of 50 readers then looked small, and a write's weight had no effect.
 - **Later writes would evict the scenario's stored shuffles.** The cache keeps small groups, and the aggressor read 517 MB/s. The scenario now restarts the servers without their buffers.
 
+The remaining delay and the error for reads are in [tenant-latency.md](tenant-latency.md).
+
 ## Limits
 
 - A step costs bytes and accesses, not measured time. A device whose writes are much slower than its reads favors writers.
