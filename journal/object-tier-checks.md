@@ -55,6 +55,11 @@ An object with a known id is deleted at once. Any other is still served, but its
 To another cluster, that server is a removed one or a namesake, so its next sweep deletes the probe. The deletion proceeds after 72 successful reads, which take 6 hours. No clocks are compared, and
 an outage of the store does not count.
 
+The owner id alone still lost data if the servers' disks were copied too. The copy uploaded blocks of a running application under its own id, the original's sweep freed its local runs for these objects,
+and the copy deleted them when the lease expired there. So heartbeats also pass on the lowest id of an application that has registered or renewed with the cluster, and objects of older applications wait for the probe.
+The first id that a leader issues was rejected as that bound, because it would delay every deletion of an application that outlives a restart of all nodes. Keeping local runs for objects of an unknown owner would have
+needed the same rule in uploads, repair and decommissions.
+
 What remains:
 
 - An original that makes no sweep for 6 hours, while the copy reaches the store, cannot be told from a destroyed one.

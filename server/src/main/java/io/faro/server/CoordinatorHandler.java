@@ -191,7 +191,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
             .setLossCount(state.storeEvents.getLossCount());
     ObjectTier tier = state.store.getObjectTier();
     if (tier != null) {
-      request.addAllOwnerIds(tier.listOwnerIds());
+      request
+          .addAllOwnerIds(tier.listOwnerIds())
+          .setMinOwnApplicationId(tier.getMinOwnApplicationId());
     }
     if (withInventory) {
       request.setInventory(state.handlers.applications.takeInventory());
@@ -208,6 +210,9 @@ final class CoordinatorHandler implements CoordinatorLink.Handler, MembershipChe
     ObjectTier tier = state.store.getObjectTier();
     if (tier != null) {
       tier.addOwnerIds(response.getOwnerIdsList());
+      if (response.hasMinOwnApplicationId()) {
+        tier.addOwnApplication(response.getMinOwnApplicationId());
+      }
     }
     ClusterMap map =
         ProtoConversions.applyMapUpdate(state.getClusterMap(), response.getMemberList());

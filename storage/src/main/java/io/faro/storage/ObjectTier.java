@@ -50,6 +50,12 @@ public interface ObjectTier {
   /** Adds the leader's owner ids. Objects with any other one are deleted only after hours. */
   void addOwnerIds(List<Long> ids);
 
+  /** See {@link io.faro.core.OwnerIds#getMinApplicationId}. */
+  long getMinOwnApplicationId();
+
+  /** Objects of applications below every {@code applicationId} are deleted only after hours. */
+  void addOwnApplication(long applicationId);
+
   /** Read it before {@link #listKeys}, which then includes every upload that has ended. */
   boolean isUploading(GroupKey group);
 

@@ -311,6 +311,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     uploadGroup();
     restart();
     getTier().addOwnerIds(List.of(OWNER_ID + 1));
+    getTier().addOwnApplication(SHUFFLE.applicationId());
 
     store.deleteApplication(SHUFFLE.applicationId());
     waitForTicks(10);
@@ -318,6 +319,23 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     assertThat(store.getStatistics().objects().pendingDeletionCount()).isOne();
 
     getTier().addOwnerIds(List.of(OWNER_ID));
+    waitUntil(bucket::isEmpty);
+  }
+
+  @Test
+  void defersADeletionUntilItOwnsTheApplication() {
+    openServer(1);
+    appendAttempts(SHUFFLE, 0, 20);
+    uploadGroup();
+    restart();
+    getTier().addOwnerIds(List.of(OWNER_ID));
+    getTier().addOwnApplication(SHUFFLE.applicationId() + 1);
+
+    store.deleteApplication(SHUFFLE.applicationId());
+    waitForTicks(10);
+    assertThat(bucket).isNotEmpty();
+
+    getTier().addOwnApplication(SHUFFLE.applicationId());
     waitUntil(bucket::isEmpty);
   }
 
@@ -422,6 +440,7 @@ class ObjectTierTest extends StoreFixture implements MemoryObjectStore.Dispatche
     store.assignIdentity(new ServerIdentity("cluster", serverId)).join();
     store.raiseFeatureLevel(FeatureLevel.V0_3_0).join();
     getTier().addOwnerIds(List.of(OWNER_ID));
+    getTier().addOwnApplication(SHUFFLE.applicationId());
   }
 
   private void replaceServer(int serverId) throws IOException {

@@ -184,8 +184,13 @@ final class Leader {
         .ifPresent(response::setTenantWeights);
     if (registration.getObjectStoreHash() != 0) {
       ownerIds.addAll(request.getOwnerIdsList());
+      if (request.hasMinOwnApplicationId()) {
+        ownerIds.addApplication(request.getMinOwnApplicationId());
+      }
       ownerIds.getOrCreateId(random);
-      response.addAllOwnerIds(ownerIds.toList());
+      response
+          .addAllOwnerIds(ownerIds.toList())
+          .setMinOwnApplicationId(ownerIds.getMinApplicationId());
     }
     locks.findDrainOrder(server).ifPresent(response::setDrainOrder);
     upgradeController.findSuccessorOrder(server).ifPresent(response::setSuccessorOrder);
@@ -211,6 +216,7 @@ final class Leader {
   RegisterApplicationResponse registerApplication(
       RegisterApplicationRequest request, long tenantId, KeyRing keyRing) {
     long applicationId = applications.registerApplication(request, tenantId);
+    ownerIds.addApplication(applicationId);
     if (request.getRenewedApplicationId() == 0) {
       applications.recordKey(applicationId, keyRing.getKeyIds().get(0));
     }
@@ -226,6 +232,7 @@ final class Leader {
 
   RenewLeaseResponse renewLease(RenewLeaseRequest request) {
     boolean recorded = applications.renewLease(request);
+    ownerIds.addApplication(request.getApplicationId());
     RenewLeaseResponse lease = describeLease(request);
     return recorded ? lease.toBuilder().setAttemptDeletionsRecorded(true).build() : lease;
   }

@@ -6,10 +6,8 @@ import io.faro.storage.ServerIdentity;
 import io.faro.storage.context.StoreContext;
 import io.faro.storage.format.ObjectKey;
 import io.faro.storage.object.ObjectStore;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +15,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes objects. One with an unknown {@linkplain OwnerIds owner id} may belong to another cluster
- * with this cluster's id, so its deletion is deferred until a {@link ClusterProbe} has found none.
- * The queues are not stored: the next sweep of the uploader or of its heir finds the objects again.
- * Call it with the store lock held.
+ * Deletes objects. One that is not {@linkplain OwnerIds#ownsObject owned} may belong to another
+ * cluster with this cluster's id, so its deletion is deferred until a {@link ClusterProbe} has
+ * found none. The queues are not stored: the next sweep of the uploader or of its heir finds the
+ * objects again. Call it with the store lock held.
  */
 final class ObjectDeleter implements ClusterProbe.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectDeleter.class);
@@ -30,7 +28,7 @@ final class ObjectDeleter implements ClusterProbe.Listener {
   private final ClusterProbe probe;
   private final OwnerIds ownerIds = new OwnerIds();
   private final Set<String> queuedKeys = new LinkedHashSet<>();
-  private final Map<String, Long> ownerIdsByDeferredKey = new LinkedHashMap<>();
+  private final Set<String> deferredKeys = new LinkedHashSet<>();
   private boolean deleting;
   private boolean failing;
 
@@ -51,22 +49,35 @@ final class ObjectDeleter implements ClusterProbe.Listener {
 
   void addOwnerIds(List<Long> ids) {
     if (ownerIds.addAll(ids)) {
-      Map<String, Long> deferred = new LinkedHashMap<>(ownerIdsByDeferredKey);
-      ownerIdsByDeferredKey.clear();
-      deferred.forEach(this::queueObject);
+      requeueDeferredObjects();
+    }
+  }
+
+  long getMinOwnApplicationId() {
+    return ownerIds.getMinApplicationId();
+  }
+
+  void addOwnApplication(long applicationId) {
+    if (ownerIds.addApplication(applicationId)) {
+      requeueDeferredObjects();
     }
   }
 
   boolean isPending(String key) {
-    return queuedKeys.contains(key) || ownerIdsByDeferredKey.containsKey(key);
+    return queuedKeys.contains(key) || deferredKeys.contains(key);
   }
 
   long getPendingCount() {
-    return (long) queuedKeys.size() + ownerIdsByDeferredKey.size();
+    return (long) queuedKeys.size() + deferredKeys.size();
   }
 
   void deleteObject(String key) {
-    queueObject(key, ObjectKey.parse(key).orElseThrow().ownerId());
+    ObjectKey parsed = ObjectKey.parse(key).orElseThrow();
+    if (ownerIds.ownsObject(parsed.ownerId(), parsed.run().applicationId())) {
+      queuedKeys.add(key);
+    } else {
+      deferredKeys.add(key);
+    }
   }
 
   /** Deletes the probe objects among {@code keys}, except the one that this process is checking. */
@@ -75,7 +86,7 @@ final class ObjectDeleter implements ClusterProbe.Listener {
   }
 
   void tick() {
-    if (ownerIdsByDeferredKey.isEmpty()) {
+    if (deferredKeys.isEmpty()) {
       probe.cancel();
     } else {
       probe.tick();
@@ -87,19 +98,19 @@ final class ObjectDeleter implements ClusterProbe.Listener {
   public void onNoOtherCluster() {
     LOG.info(
         "Deleting {} objects of an earlier owner, because no other cluster with this id has used {}",
-        ownerIdsByDeferredKey.size(),
+        deferredKeys.size(),
         objects.getUri());
-    queuedKeys.addAll(ownerIdsByDeferredKey.keySet());
-    ownerIdsByDeferredKey.clear();
+    queuedKeys.addAll(deferredKeys);
+    deferredKeys.clear();
   }
 
   @Override
   public void onProbeDeleted() {
     LOG.warn(
         "Keeping {} objects in {}, which another cluster with this id seems to use; give a restored copy its own object-store.uri",
-        ownerIdsByDeferredKey.size(),
+        deferredKeys.size(),
         objects.getUri());
-    ownerIdsByDeferredKey.clear();
+    deferredKeys.clear();
   }
 
   @Override
@@ -107,12 +118,10 @@ final class ObjectDeleter implements ClusterProbe.Listener {
     queuedKeys.add(key);
   }
 
-  private void queueObject(String key, long ownerId) {
-    if (ownerIds.contains(ownerId)) {
-      queuedKeys.add(key);
-    } else {
-      ownerIdsByDeferredKey.put(key, ownerId);
-    }
+  private void requeueDeferredObjects() {
+    List<String> keys = List.copyOf(deferredKeys);
+    deferredKeys.clear();
+    keys.forEach(this::deleteObject);
   }
 
   private void startDeletion() {

@@ -102,6 +102,16 @@ public final class StoreObjectTier implements ObjectTier {
   }
 
   @Override
+  public long getMinOwnApplicationId() {
+    return context.lock.call(deleter::getMinOwnApplicationId);
+  }
+
+  @Override
+  public void addOwnApplication(long applicationId) {
+    context.lock.run(() -> deleter.addOwnApplication(applicationId));
+  }
+
+  @Override
   public boolean isUploading(GroupKey group) {
     return context.lock.call(() -> uploader.isUploading(group));
   }

@@ -87,6 +87,47 @@ class ClusterCopyTest extends SimulationTestBase {
     original.waitUntilDeleted(original.shuffles);
   }
 
+  /** These nodes are the copy. The original would free its disks for the objects. */
+  @Test
+  void copyOfAllDisksDefersTheDeletionOfWhatItUploadsForAnApplicationOfTheOriginal() {
+    writeShuffleToDisks();
+    original.client.process.close();
+    restartAllNodes();
+    original.uploadEverything();
+    Set<String> keys = listObjectKeys();
+    assertThat(keys).isNotEmpty();
+
+    cluster.scheduler.runFor(Duration.ofHours(1));
+
+    assertThat(listObjectKeys()).isEqualTo(keys);
+  }
+
+  @Test
+  void deletesAtOnceWhatItUploadsForADriverThatReturnsAfterARestartOfAllNodes() {
+    writeShuffleToDisks();
+    restartAllNodes();
+    original.uploadEverything();
+    assertThat(listObjectKeys()).isNotEmpty();
+
+    cluster.await("the end", original.application.end());
+
+    original.waitUntilDeleted(original.shuffles);
+  }
+
+  private void writeShuffleToDisks() {
+    cluster.getServers().forEach(server -> server.limitDiskSpace(1L << 30));
+    original.writeShuffles(1, Durability.REPLICATED);
+  }
+
+  private void restartAllNodes() {
+    cluster.getServers().forEach(SimulatedServer::suspendRestarts);
+    cluster.getServers().forEach(cluster::stopServer);
+    assertThat(listObjectKeys()).isEmpty();
+    cluster.coordinators.restartFrom(cluster.coordinators.takeSnapshot());
+    cluster.getServers().forEach(SimulatedServer::resumeRestarts);
+    cluster.waitUntilHealthy();
+  }
+
   private static void uploadShuffle(OverflowFixture fixture) {
     fixture.writeShuffles(1, Durability.REPLICATED);
     fixture.uploadEverything();
