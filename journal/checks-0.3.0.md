@@ -25,3 +25,22 @@ scheduling priority than the machine's other tests. That points to a lack of CPU
 Later, `faults --seed 71 --kinds kill --duration 200s` ran with tracing at a load average of 78, and three jobs waited 5.4 to 6.1 s, again at the first kill. That comes 5 s after every JVM's start,
 and slices at all servers took up to 3.7 s in the seconds before it. The other 11 kills had no violation. On 8 cores with priority, the same build's successor had a longest delay of 0.52 s in 15 kills.
 Seeds 71 and 34102 then ran side by side on those 8 cores, each with 41 faults and no violation.
+
+## Four late fixes
+
+A model that wrote none of it reviewed these fixes, and tried to break them on real processes. The machine was overloaded, so no time is a benchmark.
+
+| Fix | Tried | Result |
+|---|---|---|
+| [Restored Spark outputs](spark-output-restoration.md) | Six runs on Spark 3.5 and 4: four concurrent jobs repeat nondeterministic shuffles with speculation, through four outages of one to three servers. Both durabilities; two runs erase a server with `disk` durability. | No wrong answer. Jobs failed during outages. Without an erased server, every shuffle had its first content at the end. With one, two of four shuffles kept failing as nondeterministic. |
+| [A copy of a cluster](object-tier-checks.md#a-copy-of-a-cluster) | A copy of the coordinator's and the servers' disks, which overflows. | **The original's reader got the loss error.** That is fixed; the same run now keeps all objects and reads correctly. |
+| The same, for leaks, after that fix | A stop of all servers, a crash of a server and the leader, a rolling restart, a dead driver, an erased server, a decommission. | The bucket ended empty each time, within 2 s or at the lease's expiry. |
+| [Copies for delayed reads](bug-wait-report.md) | Three open reads through five locks and a rolling restart, with the real 20 minutes. 48 simulations of nine locks, some with silent hosts or an object store. | All data arrived. The `disk` reads waited 105 and 102 s in total, nearly all in their first outage, and the `replicated` one 3 s. |
+| [Crashes under a lock](maintenance-proof.md) | SIGTERM, reboot, reset, repeated crashes, an absent leader, erased disks, and 0.2.1 before and after, each with and without a supervisor. A reboot was a restart with another boot id. | As documented, with the exception below. |
+
+**A restart that is not counted.** If a locked server exits while there is no leader, and its next process also ends before it has registered, `release --after-restart` times out. That process has replaced the checkpoint of the exit.
+
+**A hang in Spark.** In a seventh Spark run, two jobs shared a shuffle, and never ended. Its map stage had failed while the other job had skipped it, and later jobs apparently waited for that stage, which had no tasks.
+Spark 3.5.5 and 4.1.2 hang after the same sequence without Faro. The six other runs therefore shared no shuffle.
+
+The tests that changed with these fixes are as strict as before. `readsRandomShuffleWhenItsServersReturn` now flushes before its kills, which is right, because both copies in memory are a real loss.
