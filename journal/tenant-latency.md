@@ -69,10 +69,11 @@ New seeds on tmpfs and 6 cores, two of which other programs used too. The table 
 | Seed | Added p99, s: before, after | Noise, s |
 |---|---|---|
 | 8101 | 0.31, 0.24 | 0.04, 0.21 |
+| 8102 | 0.19, 0.20 | 0.66, 0.62 |
 
 One tenant's `throughput --servers 3`, alternately, in GB/s. Other programs' load varied by more than any difference, so these runs show only that there is no large loss.
 
 | Options | Before | After |
 |---|---|---|
-| `--shape large --size 2g --buffer-size 1g` | 0.73, 1.11 | 0.76 |
+| `--shape large --size 2g --buffer-size 1g` | 0.73, 1.11, 0.73 | 0.76, 0.92 |
 | Cold reads: `--buffer-size 64m --size 960m`, the read rate | 0.36, 1.05 | 1.14 |
