@@ -52,6 +52,12 @@ At load averages of 50 to 250 on 24 cores, one run of all Spark integration test
 | `LongLivedApplicationIT` | The driver must renew a lease of 5 s. |
 | `ScenarioIT.noisyNeighborAndItsVictimReadFromTheDisks` | It needs 1 MB/s in a run of 2 s. |
 
+Two tests of deleted attempts each failed once on a loaded machine, and are unchanged. Neither cause was found.
+
+- The end-to-end `AttemptDeletionIT` stayed at 1.125 times the live bytes, against a limit of 1.1. That excess is one group's live bytes, which fits a kill between a [rewrite](attempt-deletion.md) and its checkpoint,
+  or a surplus copy from the repair after that kill. Eight further runs passed, with no hedged push.
+- Storage's `AttemptDeletionTest.freesFullDisks` timed out.
+
 ## Review
 
 A model that wrote none of them read the changes to `DiagnosisIT`, `LossSearchIT`, `HandoverIT`, `ReadBurstTest`, `ResponseQueueTest` and `MonitoringIT`, and found each as strict as before.

@@ -110,6 +110,17 @@ Plain `upgrade` on that commit, alternating with 0.2.1 on seeds 3301 to 3303:
 | `a3c1526` | 0.12, 0.24, 0.18 | | 40, 38, 38 |
 | `e2fb0141` | 0.14, 0.090, 0.044 | 0.040, 0.037, 0.033 | 37, 32, 36 |
 
+Half scale (`--read-delay 60s --buffer-size 128m --period 30s --warm-up 10s`), alternating on seeds 4104 to 4106, and plain `upgrade` alternating on 4101 to 4103, both on 32 idle cores:
+
+| | Added p99, s | Maximum, s | Noise, s | Upgrade, s | CPU-s of the run |
+|---|---|---|---|---|---|
+| Half scale, `a3c1526` | 0.58, 0.55, 0.46 | 4.6, 5.8, 3.8 | 0.051, 0.026, 0.014 | 346, 313, 287 | 2,790, 2,567, 2,551 |
+| Half scale, `eff1f2ed` | 0.044, 0.036, 0.041 | 0.93, 0.14, 0.17 | 0.022, 0.023, 0.037 | 28, 27, 30 | 1,814, 1,712, 2,185 |
+| Plain, `6c7352b` | 0.034, 0.041, 0.034 | 0.086, 0.070, 0.20 | 0.10, 0.061, 0.052 | 141, 145, 131 | |
+| Plain, `34370175` | 0.12, 0.070, 0.087 | 0.16, 0.22, 0.20 | 0.036, 0.033, 0.032 | 33, 35, 33 | |
+
+**With reads at once, the regression against `6c7352b` remains:** two to three times the delay, in a quarter of the time.
+
 ## The compilers' part
 
 `upgrade --period 30s --seed 3101` on 32 idle cores, one run each, with every thread's scheduler statistics sampled each second. Cores are those of all servers during the upgrade; the compilers use 0.6 before it.
