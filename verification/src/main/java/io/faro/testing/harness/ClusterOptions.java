@@ -113,6 +113,10 @@ public final class ClusterOptions {
     return coordinators == null;
   }
 
+  public boolean hasDirectory() {
+    return directory != null;
+  }
+
   int getServerCount() {
     return serverCount;
   }

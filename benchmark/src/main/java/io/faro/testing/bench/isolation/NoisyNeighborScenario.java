@@ -96,6 +96,9 @@ public final class NoisyNeighborScenario extends Scenario {
     if (!clusterOptions.isLocal()) {
       throw newUsageException("each variant starts its own cluster; omit --coordinators");
     }
+    if (clusterOptions.hasDirectory() && neighbors.size() * works.size() > 1) {
+      throw newUsageException("--dir holds one cluster; select one --neighbors and one --work");
+    }
     List<Callable<Consumer<Report>>> variants = new ArrayList<>();
     for (Neighbor neighbor : neighbors) {
       for (Work work : works) {
