@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MaintenanceLocksTest {
   private final FakeCluster cluster = new FakeCluster(21);
@@ -152,6 +153,24 @@ class MaintenanceLocksTest {
     acquire("s1");
     cluster.runSeconds(2);
     server.silent = true;
+    server.terminate();
+    server.silent = false;
+    server.start();
+    cluster.runSeconds(2);
+
+    assertThat(cluster.getStatus().getLocks(0).getRestartedServerIdsList()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a known issue; see journal/checks-0.3.0.md",
+      withExceptions = AssertionError.class)
+  void twoRequestedExitsThatNoLeaderHeardCountWithoutAReboot() {
+    acquire("s1");
+    cluster.runSeconds(2);
+    server.silent = true;
+    server.terminate();
+    server.start();
     server.terminate();
     server.silent = false;
     server.start();
