@@ -9,6 +9,7 @@ import io.faro.testing.support.Processes;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
@@ -201,15 +202,26 @@ public final class FlinkCluster implements AutoCloseable {
   /** Returns a resource of the REST API, or a missing node if the request fails. */
   public JsonNode getJson(String path) {
     try {
-      URLConnection connection =
-          URI.create("http://" + HOST + ":" + restPort + path).toURL().openConnection();
-      connection.setReadTimeout(REST_TIMEOUT_MILLIS);
-      try (InputStream body = connection.getInputStream()) {
+      try (InputStream body = openRestConnection(path).getInputStream()) {
         return JSON.readTree(body);
       }
     } catch (IOException e) {
       return MissingNode.getInstance();
     }
+  }
+
+  /** Starts an orderly shutdown. After SIGTERM, Flink would halt the JobManager within 5 s. */
+  public void requestShutdown() throws IOException {
+    HttpURLConnection connection = openRestConnection("/cluster");
+    connection.setRequestMethod("DELETE");
+    connection.getInputStream().close();
+  }
+
+  private HttpURLConnection openRestConnection(String path) throws IOException {
+    URLConnection connection =
+        URI.create("http://" + HOST + ":" + restPort + path).toURL().openConnection();
+    connection.setReadTimeout(REST_TIMEOUT_MILLIS);
+    return (HttpURLConnection) connection;
   }
 
   public Duration getCpuTime() {

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.faro.cli.local.LocalCluster;
+import io.faro.cli.local.LocalNode;
 import io.faro.cli.local.PortReservations;
 import io.faro.testing.flink.FlinkCluster;
 import io.faro.testing.flink.FlinkSetup;
+import io.faro.testing.harness.Nodes;
 import io.faro.testing.support.Processes;
 import io.faro.transport.proto.ApplicationState;
 import io.faro.transport.proto.ApplicationStatus;
@@ -18,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Tests that each need a JobManager with other settings. */
@@ -100,6 +103,27 @@ class FlinkJobManagerIT {
 
       assertThat(job.getResult()).isEqualTo(environment.getExpectedResult(JOB, Map.of()));
       assertReplacedApplication(faro, job);
+    }
+  }
+
+  @Test
+  void shutdownEndsTheApplicationWhenTheCoordinatorsReturn() throws Exception {
+    try (LocalCluster faro = environment.startFaro(Map.of());
+        FlinkCluster flink = environment.startFlink(createSetup(faro))) {
+      SubmittedJob job = new SubmittedJob(flink, JOB, barrierSetting);
+      job.awaitArrivals(barrier, FlinkEnvironment.SLOT_COUNT);
+      faro.getCoordinators().forEach(Nodes::killAndHold);
+      barrier.open();
+      job.getResult();
+      Process jobManager = flink.getProcess(FlinkCluster.JOB_MANAGER);
+      flink.requestShutdown();
+
+      assertThat(jobManager.waitFor(8, TimeUnit.SECONDS)).isFalse();
+      faro.getCoordinators().forEach(LocalNode::release);
+      jobManager.waitFor();
+      assertThat(listApplications(faro, job))
+          .extracting(ApplicationStatus::getState)
+          .containsExactly(ApplicationState.APPLICATION_STATE_ENDED);
     }
   }
 

@@ -47,7 +47,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class FaroShuffleMaster implements ShuffleMaster<ShuffleDescriptor> {
   private static final Logger LOG = LoggerFactory.getLogger(FaroShuffleMaster.class);
-  private static final int END_TIMEOUT_SECONDS = 5;
+
+  /** Covers a restart of all coordinators, within the 30 s that Flink allows for a shutdown. */
+  private static final int END_TIMEOUT_SECONDS = 25;
 
   private final org.apache.flink.configuration.Configuration settings;
   private final Configuration options;
