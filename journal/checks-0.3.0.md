@@ -9,7 +9,7 @@
 | `spark/`: `union-after-loss`, `cached-by-failed-task`, `consumer-of-cache`, `cache-of-later-stage`, `local-iterator`, `python-bytes`, `fallback-without-digest` | They expect a changed shuffle to be accepted, which the [seal](spark-seal.md) refuses. [A review](changed-spark-tests-0.3.0.md) has accepted their replacements. |
 | `history/loss-with-server-down`, `coordinator/reboot-with-one-down`, `spark/empty-join-keeps-shuffle`, `leads/spark-rollback-consumed-early`, `scale/restart-after-out-of-memory` | They did not pass at 0.2.1 either. |
 
-`history/unread-corruption`, which failed at 0.2.1, passes.
+`history/unread-corruption`, which failed at 0.2.1, passes. At `d6e8bf3e`, five at a time, the same 164 pass and the same 12 do not.
 
 ## Time limits that failed on an overloaded machine
 

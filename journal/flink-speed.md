@@ -47,6 +47,11 @@ The job times are too noisy to give the change's own gain.
 | Group buffers that start at their final size | About 2%, for their growth and allocation |
 | Passing received blocks to Flink without a copy | At most 2%, and a cancelled task could read freed memory |
 
+## On idle cores
+
+[flink.md](../docs/flink.md#speed) has three alternating executions on 32 idle cores, of `b12805ba` and seeds 4107 to 4109. For 1 GB the ratio of the medians is 1.07, and for 10 MB **1.22**, about 30 ms.
+So the guess below, that small jobs lose only in the warm-up, is not confirmed. The built-in shuffle without compression was not timed there.
+
 ## Small jobs
 
 The first figures for 10 MB were means of 15 jobs. After 140 jobs, one took 0.143 to 0.145 s on Faro and 0.158 to 0.161 s with the built-in shuffle, in one run each before the change above.

@@ -33,3 +33,7 @@ Keeping compressed chunks in the task's memory until the last pass would give ab
 ## BlockLocator
 
 It had the states, the decisions and the calls in 442 lines. `SearchPlanner` now returns each decision as a value, `SearchCalls` sends and records queries, and `BlockLocator` keeps four states and one transition method. No test changed.
+
+## One server in the dense case
+
+Extrapolated to 680 TB on 1,000 servers, one server needs under 10 MB more heap, a checkpoint of 1.7 MB, and 211 MB of indexes.

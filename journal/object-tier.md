@@ -139,3 +139,7 @@ In 150 seeds it omitted 572 of 7,014 waits for writes, and found no violation.
 
 `ObjectTierTest` once saw a 2 MiB disk marked as failed after ENOSPC, and its assertion against that was dropped. The disk's free space is read after the error, and an upload can free a segment in between.
 The check now subtracts the segments of the last two maintenance intervals, and the assertion is back. The cause is inferred: 150 runs without the change did not repeat the failure.
+
+## The runs on 1 GiB disks
+
+They have `--servers 3 --disk-size 1g --fill-factor 1.2 --buffer-size 256m --disk-bandwidth 0 --skip-baseline`.

@@ -114,6 +114,12 @@ With 80 small applications, a wave waited for as long as the other buffers were 
 - After its supervisor was killed, a server's next upgrade waited 10 s for a successor, and then had no overlap.
 - After `resume`, the wave of a server that had returned empty waited up to 46 s for readers with `disk` durability, although it only verified that server.
 
+## The repeat after the last fixes
+
+Seed 5201 at `b12805ba`, on 8 cores that were 24 to 43% idle: `upgrades` with two servers in a wave and Flink, `admission`, `objects`, `upgrades` with PySpark, `tenants-and-tls`, `random-faults` and `faults` with eight kinds.
+Six passed. **The first had one violation:** 1 MB stayed stored after its Flink job had ended. All coordinators were down for 7 s then, and the job's own cluster waited only 5 s for them at its shutdown,
+so the data remained until the lease expired. It now waits 25 s, and flink.md states what happens after that. With that fix (`3a720e0e`) the same seed passed; its timing does not replay exactly, so `FlinkJobManagerIT` covers the case.
+
 ## Mistakes of the check
 
 Up to seed 5120, it did not find a node's processes. So 13 signals to the old or the new process hit nothing, and are not counted above. Seed 5119 exposed that, by erasing the disk of a server that still ran.

@@ -62,6 +62,16 @@ New seeds on tmpfs and 6 cores, two of which other programs used too. The table 
 - In 4 of 38 variants, the disks moved only 16.5 to 17.4 MB/s instead of 20 to 21. A repetition of one with its seed gave 20.9, and 20.7 before the change. The cause was not found.
 - A device with slow syncs was not measured.
 
+Four later runs of `b12805ba` had 22 cores and a raised priority, three runs at once beside other tests:
+
+| Seed | Options | Added p99, s | Weight error | Total throughput |
+|---|---|---|---|---|
+| 8411, 8412 | The defaults | 0.093, 0.10 | 0.049, 0.027 | 0.99, 0.99 |
+| 8413, 8414 | `--upgrade --work BOTH --neighbors ONE,MANY,OWN --duration 20s` | **1.04**, 0.20 | | |
+
+**During an upgrade the target is not met reliably.** Both maxima are `disk` jobs beside `ONE`. In seed 8413 its reads also took 0.57 s, while `replicated` jobs took 0.03 s, so the CPU does not explain it. It was not traced.
+Four runs before these were invalid, because their clusters shared one `--dir`, which the scenario now refuses.
+
 ## Cost
 
 `upgrade --servers 8 --read-delay 60s --buffer-size 128m --period 30s --warm-up 10s`, with both builds at the same time on 3 cores each. Almost no read misses the cache there.
