@@ -147,6 +147,7 @@ class BufferHandoffTest extends StoreFixture {
     store.stop(++incarnation).join();
     store.handOverBuffer(incarnation).join();
     crash();
+    waitForLaterFileTime();
 
     try (var unused = files.sharedMemory) {
       assertThat(open().restoredBuffer()).isFalse();
@@ -166,13 +167,7 @@ class BufferHandoffTest extends StoreFixture {
   @Test
   void reaperDeletesTheFileWhenAVersionWithoutHandoffStarts() throws IOException {
     handOverAndExit();
-    Path handoffFile = findHandoffFile();
-    // File times have the resolution of a kernel tick.
-    waitUntil(
-        () ->
-            Files.getLastModifiedTime(Files.writeString(root.resolve("now"), "x"))
-                    .compareTo(Files.getLastModifiedTime(handoffFile))
-                > 0);
+    waitForLaterFileTime();
     files.bufferDirectory = null;
 
     open();
@@ -193,6 +188,16 @@ class BufferHandoffTest extends StoreFixture {
   }
 
   /** Waits for much less than the timeout after which the reaper deletes the file anyway. */
+  /** The reaper compares file times, and no real process starts within their kernel tick. */
+  private void waitForLaterFileTime() throws IOException {
+    Path handoffFile = findHandoffFile();
+    waitUntil(
+        () ->
+            Files.getLastModifiedTime(Files.writeString(root.resolve("now"), "x"))
+                    .compareTo(Files.getLastModifiedTime(handoffFile))
+                > 0);
+  }
+
   private void waitForReaper() {
     await().atMost(Duration.ofSeconds(30)).until(() -> listBufferFiles().isEmpty());
   }
