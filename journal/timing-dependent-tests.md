@@ -52,11 +52,14 @@ At load averages of 50 to 250 on 24 cores, one run of all Spark integration test
 | `LongLivedApplicationIT` | The driver must renew a lease of 5 s. |
 | `ScenarioIT.noisyNeighborAndItsVictimReadFromTheDisks` | It needs 1 MB/s in a run of 2 s. |
 
-Two tests of deleted attempts each failed once on a loaded machine, and are unchanged. Neither cause was found.
+Three more tests failed once each:
 
 - The end-to-end `AttemptDeletionIT` stayed at 1.125 times the live bytes, against a limit of 1.1. That excess is one group's live bytes, which fits a kill between a [rewrite](attempt-deletion.md) and its checkpoint,
-  or a surplus copy from the repair after that kill. Eight further runs passed, with no hedged push.
-- Storage's `AttemptDeletionTest.freesFullDisks` timed out.
+  or a surplus copy from the repair after that kill. Eight further runs passed, with no hedged push. The cause was not found, and the test is unchanged.
+- Storage's `AttemptDeletionTest.freesFullDisks` found a fault of the product, and is unchanged. Rewrites could use the compactor's part of the reserve, after which no segment could be emptied.
+  They now stop where flushes do. With a timeout of 4 s, 11 of 210 repetitions failed before, and none of 280 after.
+- `BufferHandoffTest.ignoresABufferWhoseProcessStillRuns` could write its checkpoint in the same kernel tick as the buffer file, so that the reaper waited for its timeout. It now waits for the next tick,
+  as its neighbor did, with the same assertions. 60 repetitions passed.
 
 ## Review
 

@@ -117,9 +117,14 @@ public final class RunRewriter {
   private void checkCapacity(Run run) {
     long byteCount = BatchWriter.getMaxRecordBytes(run) - run.getObsoleteBytes();
     if (buffer.getDirtyBytes() > context.settings.bufferBytes() / 4 * 3
-        || !writer.canWrite(WriteKind.RELOCATION, byteCount, /* stopping= */ false)) {
+        || !hasDiskSpace(byteCount)) {
       throw new StorageException("no space for " + byteCount + " bytes of a copy of " + run);
     }
+  }
+
+  /** A copy frees nothing by itself, so like a flush it leaves the compactor its reserve. */
+  private boolean hasDiskSpace(long byteCount) {
+    return writer.canWrite(WriteKind.BACKGROUND, byteCount, /* stopping= */ false);
   }
 
   /** Appends the live blocks of {@code page} from entry {@code start} on, one fetch at a time. */
@@ -190,9 +195,7 @@ public final class RunRewriter {
     }
     List<Run> copies = write.rewrites.stream().map(Rewrite::getCopy).toList();
     long byteCount = copies.stream().mapToLong(BatchWriter::getMaxRecordBytes).sum();
-    if (copies.isEmpty()
-        || !checkpointer.allowsAppends()
-        || !writer.canWrite(WriteKind.RELOCATION, byteCount, /* stopping= */ false)) {
+    if (copies.isEmpty() || !checkpointer.allowsAppends() || !hasDiskSpace(byteCount)) {
       pendingWrite = null;
       finishWrite(write, /* written= */ false);
       return;
