@@ -58,8 +58,9 @@ Three more tests failed once each:
   or a surplus copy from the repair after that kill. Eight further runs passed, with no hedged push. The cause was not found, and the test is unchanged.
 - Storage's `AttemptDeletionTest.freesFullDisks` found a fault of the product, and is unchanged. Rewrites could use the compactor's part of the reserve, after which no segment could be emptied.
   They now stop where flushes do. With a timeout of 4 s, 11 of 210 repetitions failed before, and none of 280 after.
+  If planned stops have taken every disk below half of its reserve, rewrites wait for other deletions.
 - `BufferHandoffTest.ignoresABufferWhoseProcessStillRuns` could write its checkpoint in the same kernel tick as the buffer file, so that the reaper waited for its timeout. It now waits for the next tick,
-  as its neighbor did, with the same assertions. 60 repetitions passed.
+  as its neighbor did, with the same assertions. 60 repetitions passed, and a model that did not write it found it as strict.
 
 ## Review
 

@@ -187,7 +187,6 @@ class BufferHandoffTest extends StoreFixture {
     waitForReaper();
   }
 
-  /** Waits for much less than the timeout after which the reaper deletes the file anyway. */
   /** The reaper compares file times, and no real process starts within their kernel tick. */
   private void waitForLaterFileTime() throws IOException {
     Path handoffFile = findHandoffFile();
@@ -198,6 +197,7 @@ class BufferHandoffTest extends StoreFixture {
                 > 0);
   }
 
+  /** Waits for much less than the timeout after which the reaper deletes the file anyway. */
   private void waitForReaper() {
     await().atMost(Duration.ofSeconds(30)).until(() -> listBufferFiles().isEmpty());
   }
